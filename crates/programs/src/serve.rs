@@ -139,12 +139,21 @@ fn serve<R: DeserializeOwned>(
         make_calls(|requests| program(&volume, requests), &made, &released).map(|()| volume)
     })?;
     let ended = write_answers(&answers, &release, output)?;
-    if ended.is_none() {
-        let volume = reader.join().expect("the reader does not panic")?;
-        // Every request has had its answer. Closing only lets a checkpoint finish.
-        let _ = volume.close().wait();
+    match ended {
+        None => Ok(close(reader.join().expect("the reader does not panic")?)),
+        ended => Ok(ended),
     }
-    Ok(ended)
+}
+
+/// Call it once every request has had its answer. It fails only if the next boot may not find those
+/// answers' files: a successor has its own, and a full disk only stops a checkpoint.
+pub(crate) fn close(volume: Volume) -> Option<Code> {
+    let error = volume.close().wait().err()?;
+    let kind = error.io_kind()?;
+    (!matches!(kind, io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)).then(|| {
+        eprintln!("error: {error}");
+        error.code()
+    })
 }
 
 /// Ends a program that is idle when its instance ends, with a last line that says why.

@@ -77,9 +77,8 @@ pub fn main<S: SampleService>(booted: Result<(S, ServiceLaunch), Error>) -> Exit
     });
     let code = match server.serve(move |request| respond(&service, &request)) {
         Ok(()) => {
-            // Every request has had its answer. Closing lets a standby claim before this process has gone.
-            let _ = volume.close().wait();
-            ExitCode::SUCCESS
+            // Closing also lets a standby claim before this process has gone.
+            serve::close(volume).map_or(ExitCode::SUCCESS, |code| code.exit_code().into())
         }
         Err(ended) => {
             let _ = tell_end.send(ended.clone());

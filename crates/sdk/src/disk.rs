@@ -29,7 +29,7 @@ pub enum DiskOp {
     },
     /// Writes at the end of the file's data, and syncs.
     /// At offset 0 it creates the file, and syncs the directory too.
-    /// It should fail with `NotFound` if the next boot would no longer find the volume's files.
+    /// It then looks for damage, and should fail with `NotFound` if the directory itself has gone.
     Append {
         /// The file to write.
         file: FileName,
@@ -57,8 +57,17 @@ pub enum DiskOp {
         /// How many bytes to keep.
         length: u64,
     },
-    /// Removes those of the files that exist. Needs no sync.
+    /// Removes those of the files that exist, unless it finds the others damaged. Only the removal that
+    /// ends a healing needs a sync.
     Remove(Vec<FileName>),
+    /// Looks for damage, as an append does, and reads through each log that has grown since the last check.
+    Check {
+        /// It reads through every file.
+        is_thorough: bool,
+    },
+    /// Begins a healing, or another attempt at one. Nothing that follows rests on the files so far, so they
+    /// are no longer checked. No other operation is outstanding.
+    StartAfresh,
 }
 
 /// The files that new writes will rest on.
@@ -95,12 +104,20 @@ pub enum DiskReply {
     AllButFull,
     /// A [`DiskOp::Sync`] succeeded, but a file no longer matches its fingerprint. The boot loads again.
     Changed,
+    /// A file that the next boot needs is gone, or no longer holds what was synced. The append or the removal
+    /// that found this may not have been done. The owner heals.
+    Damaged,
     /// The operation has no result.
     Done,
 }
 
-/// How a [`DiskOp`] ended. An error ends the instance, unless it is from [`DiskOp::Repair`].
+/// How a [`DiskOp`] ended. An error ends the instance, unless it is from [`DiskOp::Repair`], or says
+/// that a healing has no room.
 pub type DiskResult = io::Result<DiskReply>;
+
+pub(crate) fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
 
 /// Tells apart the operations that can be outstanding together. Each lane has at most one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]

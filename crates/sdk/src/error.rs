@@ -108,6 +108,13 @@ pub enum Stall {
     /// Too many earlier writes still wait for the disk or the mesh.
     #[error("too many earlier writes still wait for the disk or the mesh")]
     Backlog,
+    /// The volume's files are damaged, and there is no room to write them afresh. Only this instance's
+    /// memory may have the state, so keep it running.
+    #[error(
+        "the volume's files are damaged, and its disk has no room to heal them; keep the program \
+         running, and make room"
+    )]
+    NoRoomToHeal,
     /// A boot timed out, and was last answered by another cell. Any node's host can bring that
     /// about, so this and the next three prove nothing.
     #[error(

@@ -67,7 +67,7 @@ pub use ending::Ending;
 pub use error::{Code, Error, IoFailure, Refusal, Stall};
 pub use fingerprint::Fingerprint;
 pub use instance::{Booted, StandbyState};
-pub use options::{Options, TICK};
+pub use options::{CHECK_INTERVAL, Options, TICK};
 pub use os::{
     DirDisk, Directory, DiskThreads, HostSettings, Promotion, SharedPort, TcpLink, enter, open_in,
     open_in_enclave, setting, tell_host, verify_in, with_signals_blocked,

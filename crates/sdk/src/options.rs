@@ -5,6 +5,9 @@ use std::time::Duration;
 /// A volume reads no clock. It counts ticks, and only to resend and to give up waiting.
 pub const TICK: Duration = Duration::from_millis(100);
 
+/// How often a key-value owner looks for damage to its files, even if it is idle.
+pub const CHECK_INTERVAL: Duration = Duration::from_secs(60);
+
 /// Settings that trade time and space. None of them can weaken a promise.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Options {

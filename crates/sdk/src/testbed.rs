@@ -66,7 +66,7 @@ impl Files {
             DiskOp::Trim { file, length } => {
                 self.0.entry(file).and_modify(|held| held.truncate(length as usize));
             }
-            DiskOp::Sync(_) | DiskOp::Repair => {}
+            DiskOp::Sync(_) | DiskOp::Repair | DiskOp::Check { .. } | DiskOp::StartAfresh => {}
         }
         Ok(DiskReply::Done)
     }

@@ -2,7 +2,7 @@
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tallyguard_sdk::enclave::Dir;
-use tallyguard_sdk::{Directory, DiskOp, FileKind, FileName};
+use tallyguard_sdk::{Directory, DiskOp, DiskReply, FileKind, FileName};
 
 #[test]
 fn an_append_needs_no_descriptor_even_after_a_backup_by_hard_links() {
@@ -17,5 +17,5 @@ fn an_append_needs_no_descriptor_even_after_a_backup_by_hard_links() {
     setrlimit(Resource::Nofile, Rlimit { current: Some(0), ..limit }).unwrap();
     let appended = append(64);
     setrlimit(Resource::Nofile, limit).unwrap();
-    appended.unwrap();
+    assert_eq!(appended.unwrap(), DiskReply::Done);
 }

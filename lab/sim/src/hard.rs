@@ -109,6 +109,12 @@ hard_states! {
     BootAfterFailedSync: "A program booted beside bytes that a failed sync had left only in the cache",
     TornVolume: "A program's host lost power during a write",
     VolumeCheckpoint: "A volume made a checkpoint",
+    Healed: "An owner healed its damaged files, and acked a write",
+    HealedAtClose: "An owner healed its damaged files as it closed",
+    DamagedAgain: "An owner found more damage while it healed",
+    HealingLackedRoom: "An owner's disk was full while it healed",
+    EndedWhileHealing: "An owner ended while it healed",
+    FencedOwnerLostFiles: "A fenced instance found its files damaged or gone",
     InDoubt: "A write was reported as in doubt",
     ReplyReplayed: "A host answered a request with an old reply",
 }

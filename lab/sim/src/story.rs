@@ -47,6 +47,11 @@ fn has_standbys(seed: u64) -> bool {
     seed % 8 == 6
 }
 
+/// In another eighth the files of running programs are damaged.
+fn has_damage(seed: u64) -> bool {
+    seed % 8 == 4
+}
+
 /// In half of the seeds of each kind, the machines run keepers.
 pub fn has_keepers(seed: u64) -> bool {
     seed / 8 % 2 == 1
@@ -65,6 +70,7 @@ pub fn run_as(seed: u64, has_keepers: bool) -> Run {
                 Plan::draw(rng).on_an_earlier_release(lower_level(seed), rng)
             }
             _ if has_standbys(seed) => Plan::draw(rng).with_standbys(),
+            _ if has_damage(seed) => Plan::draw(rng).with_damage(),
             _ => Plan::draw(rng),
         };
         if has_keepers { plan.with_keepers(rng) } else { plan }

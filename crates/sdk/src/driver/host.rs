@@ -75,6 +75,12 @@ impl Inbox {
         step(&self.0, |state| state.instance.envelopes_lost());
     }
 
+    /// Has an owner look for damage to its files, and heal them. Call it every
+    /// [`CHECK_INTERVAL`](crate::CHECK_INTERVAL), since an idle volume has no other sense of time.
+    pub fn check_files(&self) {
+        step(&self.0, |state| state.instance.check_files());
+    }
+
     /// Answers [`Link::request_tick`].
     pub fn tick(&self) {
         step(&self.0, |state| {

@@ -26,4 +26,9 @@ impl Keys {
             salts: entropy.derive("tallyguard volume salts", &[]),
         }
     }
+
+    /// A file's name can then be used again, under another key.
+    pub fn renew_salts(&mut self) {
+        self.salts = self.salts.derive("tallyguard volume salts again", &[]);
+    }
 }

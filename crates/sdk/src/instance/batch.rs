@@ -1,5 +1,6 @@
 //! The writes that are to become one record.
 
+use crate::format::chain::Trailer;
 use crate::format::file::Block;
 use crate::store::StorePage;
 use tallyguard_protocol::ids::Digest;
@@ -7,7 +8,7 @@ use tallyguard_protocol::record::WINDOW;
 
 /// A batch takes no more writes once it has this many bytes, or this many writes.
 const BATCH_BYTES: usize = 1 << 20;
-const BATCH_WRITES: u64 = WINDOW / 4;
+pub(super) const BATCH_WRITES: u64 = WINDOW / 4;
 /// The budget's margin has room for a batch of this size to end a checkpoint.
 pub(super) const SMALL_BATCH_BYTES: usize = 2 * BATCH_BYTES;
 
@@ -28,6 +29,20 @@ pub(super) struct Batch {
 }
 
 impl Batch {
+    /// For writes that a checkpoint holds. Its record has no entries, and may take any room.
+    pub fn empty(first: u64, last: u64) -> Self {
+        Self {
+            first,
+            last,
+            block: Block::with_capacity(Trailer::USUAL_LEN),
+            snapshot: None,
+            unlogged: None,
+            limit: usize::MAX,
+            only_deletes: true,
+            only_frees: true,
+        }
+    }
+
     pub fn is_open(&self) -> bool {
         let small = self.block.plaintext().len() < BATCH_BYTES;
         small && self.last - self.first + 1 < BATCH_WRITES && self.unlogged.is_none()

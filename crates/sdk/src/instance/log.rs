@@ -1,6 +1,6 @@
 //! The owner's files: writes queue up, and each batch becomes one sealed record and one sync.
 
-use super::batch::{Batch, SMALL_BATCH_BYTES};
+use super::batch::{BATCH_WRITES, Batch, SMALL_BATCH_BYTES};
 use super::budget::DiskBudget;
 use super::checkpoint::Checkpoint;
 use super::deletion::DeletingWrite;
@@ -20,6 +20,7 @@ use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use tallyguard_protocol::ids::Digest;
+use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::{Record, WINDOW};
 
 /// Each launch that deletes before a checkpoint adds a log, and a boot needs a descriptor for each.
@@ -35,9 +36,12 @@ enum Task {
     Listing,
     Surveying(Box<FileSurvey>),
     Tidying,
+    /// Removing these, which no head can need.
+    Removing(Vec<FileName>),
     /// Removing what a checkpoint has replaced. Until then, the other files may grow to this size.
     Freeing {
         limit: usize,
+        replaced: Vec<FileName>,
     },
     Repairing,
 }
@@ -73,6 +77,12 @@ pub(super) struct Log {
     may_be_shared: bool,
     /// A log that exists, and that no advance has named.
     unannounced: Option<FileName>,
+    /// The last checkpoint that no replay of the older files can reach.
+    unlogged_checkpoint: Option<FileName>,
+    /// A healing's checkpoint has yet to replace the damaged files. No other write goes before that.
+    is_starting_afresh: bool,
+    /// A close has had the files read through, and nothing has been logged since.
+    is_reread: bool,
     main: Option<Task>,
     background: Option<Task>,
 }
@@ -117,6 +127,9 @@ impl Log {
             tip_may_fill_the_disk: false,
             may_be_shared: loaded.sources.is_empty(),
             unannounced: None,
+            unlogged_checkpoint: None,
+            is_starting_afresh: false,
+            is_reread: false,
             main: None,
             background: None,
         }
@@ -134,7 +147,7 @@ impl Log {
         self.backlog.is_empty() && !self.checkpointing && self.disk_is_idle()
     }
 
-    fn disk_is_idle(&self) -> bool {
+    pub fn disk_is_idle(&self) -> bool {
         self.main.is_none() && self.background.is_none()
     }
 
@@ -216,20 +229,19 @@ impl Log {
         let counter = ownership.taken + 1;
         let is_free = self.checkpoint.is_none() && counter <= ownership.window_end();
         (is_free && self.is_overflowing(store)).then(|| {
-            self.backlog = VecDeque::from([Batch {
-                first: counter,
-                last: counter,
-                block: Block::with_capacity(Trailer::USUAL_LEN),
-                snapshot: Some(self.take_snapshot(store)),
-                // No record is empty, so no replay of the older files can reach this.
-                unlogged: Some(self.keys.extend(self.tip, ownership.taken, &[])),
-                limit: usize::MAX,
-                only_deletes: true,
-                only_frees: true,
-            }]);
-            self.backlog_bytes = 0;
+            self.replace_backlog(counter, store);
             counter
         })
+    }
+
+    fn replace_backlog(&mut self, counter: u64, store: &Store) {
+        self.backlog = VecDeque::from([Batch {
+            snapshot: Some(self.take_snapshot(store)),
+            // No record is empty, so no replay of the older files can reach this.
+            unlogged: Some(self.keys.extend(self.tip, counter - 1, &[])),
+            ..Batch::empty(counter, counter)
+        }]);
+        self.backlog_bytes = 0;
     }
 
     /// It would then end this launch, as it may have ended the last.
@@ -246,8 +258,7 @@ impl Log {
         let acked = ownership.acked();
         if self.main.is_none() && !self.backlog.is_empty() && !self.tip_is_synced {
             if !self.dead.is_empty() {
-                let remove = DiskOp::Remove(std::mem::take(&mut self.dead));
-                self.submit(Lane::Main, Task::Tidying, remove, out);
+                self.remove_dead(out);
             } else if let Some(trim) = self.trims.pop() {
                 self.submit(Lane::Main, Task::Tidying, trim, out);
             } else if let Some(batch) = self.next_batch(ownership.window_end(), store) {
@@ -262,6 +273,16 @@ impl Log {
         }
     }
 
+    /// Returns whether there are any to remove. The main lane must be free.
+    pub fn remove_dead(&mut self, out: &mut Outputs) -> bool {
+        let dead = std::mem::take(&mut self.dead);
+        let has_any = !dead.is_empty();
+        if has_any {
+            self.submit(Lane::Main, Task::Removing(dead.clone()), DiskOp::Remove(dead), out);
+        }
+        has_any
+    }
+
     fn checkpoint_holds_back_tip(&self) -> bool {
         self.checkpoint.as_ref().is_some_and(|checkpoint| checkpoint.holds_back_its_record())
     }
@@ -270,8 +291,11 @@ impl Log {
     fn next_batch(&mut self, window_end: u64, store: &Store) -> Option<Batch> {
         let fits = !self.is_overflowing(store);
         let batch = self.backlog.front_mut().filter(|batch| fits && batch.last <= window_end)?;
+        if self.is_starting_afresh && batch.unlogged.is_none() {
+            return None;
+        }
         let bytes = batch.block.plaintext().len();
-        if let Some(Task::Freeing { limit }) = self.background
+        if let Some(Task::Freeing { limit, .. }) = self.background
             && self.budget.stored_bytes + bytes > limit
         {
             return None;
@@ -281,6 +305,7 @@ impl Log {
             let checkpoint =
                 Checkpoint::new(&self.keys, file, batch.unlogged.unwrap_or(self.tip), pages);
             self.files.push(file);
+            self.unlogged_checkpoint = batch.unlogged.map(|_| file).or(self.unlogged_checkpoint);
             self.checkpoint = Some(Box::new(checkpoint));
             self.writer = None;
         }
@@ -295,7 +320,7 @@ impl Log {
 
     fn seal(&mut self, batch: Batch, acked: u64) -> (Task, DiskOp) {
         let Batch { first, last, mut block, unlogged, only_deletes, only_frees, .. } = batch;
-        self.tip = unlogged.unwrap_or(self.tip);
+        (self.tip, self.is_reread) = (unlogged.unwrap_or(self.tip), false);
         self.backlog_bytes -= block.plaintext().len();
         let mut task = Task::Record;
         let writer = self.writer.get_or_insert_with(|| {
@@ -339,7 +364,7 @@ impl Log {
         if let Some(vain) = self.checkpoint.take_if(|it| is_in_vain && it.is_disposable()) {
             self.checkpointing = false;
             self.files.retain(|file| *file != vain.file);
-            return Some((Task::Tidying, DiskOp::Remove(vec![vain.file])));
+            return Some((Task::Removing(vec![vain.file]), DiskOp::Remove(vec![vain.file])));
         }
         if let Some(piece) = self.checkpoint.as_mut()?.next_piece() {
             return Some((Task::Piece, piece));
@@ -351,15 +376,27 @@ impl Log {
         self.budget.logged_beside_checkpoint = logged;
         self.budget.stored_bytes = done.flushed_bytes + logged;
         (self.budget.inherited_bytes, self.budget.has_uncounted_files) = (0, false);
-        let replaced = self.files.extract_if(.., |old| *old < done.file).collect();
+        let replaced: Vec<_> = self.files.extract_if(.., |old| *old < done.file).collect();
         let limit = self.budget.stored_bytes.saturating_add(room);
-        Some((Task::Freeing { limit }, DiskOp::Remove(replaced)))
+        Some((Task::Freeing { limit, replaced: replaced.clone() }, DiskOp::Remove(replaced)))
     }
 
-    /// Tidies the open log, if there is one. The log must be idle.
+    /// Looks for damage, unless a checkpoint's appends are doing so.
+    pub fn check(&mut self, out: &mut Outputs) {
+        if self.background.is_none() {
+            self.submit(Lane::Background, Task::Tidying, DiskOp::Check { is_thorough: false }, out);
+        }
+    }
+
+    /// Tidies the open log, and then has the files read through, while they can still be healed.
+    /// The log must be idle.
     pub fn close(&mut self, out: &mut Outputs) {
         if let Some(writer) = self.writer.take() {
             self.submit(Lane::Background, Task::Tidying, writer.trim(), out);
+        } else if !std::mem::replace(&mut self.is_reread, true)
+            && !Bug::CloseRereadsNothing.is_planted()
+        {
+            self.submit(Lane::Background, Task::Tidying, DiskOp::Check { is_thorough: true }, out);
         }
     }
 
@@ -393,6 +430,45 @@ impl Log {
     /// Has the disk write the boot's files afresh. Writes wait for that, and reads do not.
     pub fn repair(&mut self, out: &mut Outputs) {
         self.submit(Lane::Main, Task::Repairing, DiskOp::Repair, out);
+    }
+
+    /// Takes the end of an operation that may not have been done, and on which nothing will rest.
+    pub fn cancel(&mut self, lane: Lane) {
+        match self.task(lane).take() {
+            Some(Task::NewLog(log)) => self.unannounced = Some(log),
+            Some(Task::Removing(files)) => self.dead.extend(files),
+            Some(Task::Freeing { replaced, .. }) => self.files.extend(replaced),
+            _ => {}
+        }
+    }
+
+    /// Drops all work on the damaged files, and finds those that no head can need. The disk must be idle,
+    /// and every advance acked.
+    pub fn give_up_files(&mut self, acked: u64, out: &mut Outputs) {
+        let unfinished = self.checkpoint.take().filter(|it| !it.is_acked(acked)).map(|it| it.file);
+        let in_vain = [unfinished, self.unannounced.take()];
+        self.dead.extend(self.files.extract_if(.., |file| in_vain.contains(&Some(*file))));
+        let oldest = self.unlogged_checkpoint.take().filter(|it| self.files.contains(it));
+        let is_dead = |file| Some(file) < oldest || Bug::HealingRemovesFirst.is_planted();
+        self.dead.extend(self.files.extract_if(.., |file| is_dead(*file)));
+        (self.writer, self.tip_is_synced) = (None, false);
+        self.trims.clear();
+        // The next attempt may use those files' names, since no advance has named their counters.
+        self.keys.renew_salts();
+        self.submit(Lane::Main, Task::Tidying, DiskOp::StartAfresh, out);
+    }
+
+    /// Replaces the backlog with a checkpoint of `store`, whose record has `counter`. If the writes that
+    /// were `taken` go past that, empty records then bring the head up to them.
+    pub fn start_afresh(&mut self, counter: u64, taken: u64, store: &Store) {
+        self.replace_backlog(counter, store);
+        let firsts = (counter + 1..=taken).step_by(BATCH_WRITES as usize);
+        self.backlog.extend(firsts.map(|it| Batch::empty(it, taken.min(it + BATCH_WRITES - 1))));
+        self.is_starting_afresh = true;
+    }
+
+    pub fn is_starting_afresh(&self) -> bool {
+        self.is_starting_afresh
     }
 
     /// Returns whether the failure ends the instance.
@@ -435,11 +511,10 @@ impl Log {
             }
             (Some(Task::NewLog(_)), _) => {
                 // Each of two volumes writes before it looks, so at least one sees the other.
-                let must_look = std::mem::take(&mut self.may_be_shared);
-                if must_look {
+                if self.may_be_shared {
                     self.submit(lane, Task::Listing, DiskOp::List, out);
                 }
-                Ok(!must_look)
+                Ok(!self.may_be_shared)
             }
             (Some(Task::Record), _) => Ok(true),
             (Some(Task::Piece), _) => {
@@ -455,7 +530,11 @@ impl Log {
                 self.continue_survey(survey, out)
             }
             (Some(Task::Listing | Task::Surveying(_)), _) => Err(Error::wrong_disk_reply()),
-            (Some(Task::Tidying | Task::Freeing { .. } | Task::Repairing) | None, _) => Ok(false),
+            (Some(Task::Freeing { .. }), _) => {
+                self.is_starting_afresh = false;
+                Ok(false)
+            }
+            (Some(Task::Tidying | Task::Removing(_) | Task::Repairing) | None, _) => Ok(false),
         }
     }
 
@@ -465,6 +544,7 @@ impl Log {
         out: &mut Outputs,
     ) -> Result<bool, Error> {
         let Some(read) = survey.next_read() else {
+            self.may_be_shared = false;
             return survey.findings.check_unshared().map(|()| true);
         };
         self.submit(Lane::Main, Task::Surveying(survey), read, out);

@@ -22,6 +22,7 @@ mod budget;
 mod checkpoint;
 mod cursor;
 mod deletion;
+mod healing;
 mod load;
 mod log;
 mod owner;
@@ -263,6 +264,18 @@ impl Instance {
         self.bare.shed();
     }
 
+    /// Has an owner look for damage to its files.
+    pub fn check_files(&mut self) {
+        if let Storage::Owning(owner) = &mut self.storage {
+            owner.check_files(&mut self.bare);
+        }
+    }
+
+    /// Whether it has found damage to its files, and has not yet replaced them.
+    pub fn is_healing(&self) -> bool {
+        matches!(&self.storage, Storage::Owning(owner) if owner.healing.is_some())
+    }
+
     /// A failed operation ends the instance: after a failed sync, nobody knows what the disk holds.
     pub fn disk_done(&mut self, lane: Lane, result: DiskResult) {
         match (&mut self.storage, self.bare.claimant()) {
@@ -279,11 +292,14 @@ impl Instance {
 
     /// Whether anything waits, so that [`Self::tick`] should be called each [`crate::TICK`].
     pub fn wants_tick(&self) -> bool {
-        self.bare.wants_tick() || matches!(self.storage, Storage::Booting(_))
+        self.bare.wants_tick() || matches!(self.storage, Storage::Booting(_)) || self.is_healing()
     }
 
     /// Lets one [`crate::TICK`] pass, for resends and timeouts.
     pub fn tick(&mut self) {
+        if let Storage::Owning(owner) = &mut self.storage {
+            owner.healing.iter_mut().for_each(|healing| healing.tick(&mut self.bare));
+        }
         self.with_bare(BareInstance::tick);
     }
 
@@ -334,7 +350,7 @@ impl Instance {
         Ok(body(&View::new(&self.serving()?.0.store)))
     }
 
-    /// Takes no more calls, and ends once the earlier ones and any checkpoint are done.
+    /// Takes no more calls, and ends once the earlier ones and any checkpoint are done, and its files are sound.
     ///
     /// # Errors
     /// Fails if the instance already takes no calls.
@@ -386,6 +402,9 @@ impl Instance {
 
     fn taking_writes(&mut self) -> Result<(&mut ServingStore, &mut BareInstance), Error> {
         let (owner, bare) = self.serving()?;
+        if owner.healing.as_ref().is_some_and(|healing| healing.lacks_room) {
+            return Err(Error::Unavailable(Stall::NoRoomToHeal));
+        }
         if owner.log.backlog_bytes() >= MAX_BACKLOG {
             return Err(Error::Unavailable(Stall::Backlog));
         }

@@ -3,10 +3,11 @@
 use super::Outputs;
 use super::bare::BareInstance;
 use super::boot::DiskCheck;
+use super::healing::Healing;
 use super::log::Log;
 use super::ownership::Course;
 use crate::Error;
-use crate::disk::{DiskResult, Lane};
+use crate::disk::{DiskReply, DiskResult, Lane, is_full};
 use crate::format::chain::counter_of;
 use crate::format::entry::KeyChange;
 use crate::store::Store;
@@ -17,6 +18,7 @@ use tallyguard_protocol::record::Record;
 pub(super) struct ServingStore {
     pub store: Store,
     pub log: Log,
+    pub healing: Option<Healing>,
 }
 
 impl ServingStore {
@@ -31,7 +33,7 @@ impl ServingStore {
         if boot.is_doubted {
             log.repair(out);
         }
-        Self { log, store: boot.loaded.store }
+        Self { log, store: boot.loaded.store, healing: None }
     }
 
     /// Applies a transaction's writes. Returns whether there were any.
@@ -44,21 +46,50 @@ impl ServingStore {
     }
 
     pub fn commit_one(&mut self, change: KeyChange, bare: &mut BareInstance) {
-        bare.ownership.taken += 1;
-        self.log.push(bare.ownership.taken, std::iter::once(change), false, &self.store);
+        let counter = self.take_counter(bare);
+        self.log.push(counter, std::iter::once(change), false, &self.store);
         self.store.apply(change);
     }
 
     fn write(&mut self, changes: Changes, bare: &mut BareInstance) {
-        bare.ownership.taken += 1;
-        self.log.push(bare.ownership.taken, changes.entries(), changes.erases, &self.store);
+        let counter = self.take_counter(bare);
+        self.log.push(counter, changes.entries(), changes.erases, &self.store);
         changes.apply_to(&mut self.store);
+    }
+
+    /// A healing's own counter is not taken until its advance, so that no read waits for it.
+    fn take_counter(&self, bare: &mut BareInstance) -> u64 {
+        let reserved = self.healing.as_ref().map_or(0, |healing| healing.counter);
+        bare.ownership.taken = bare.ownership.taken.max(reserved) + 1;
+        bare.ownership.taken
+    }
+
+    pub fn check_files(&mut self, bare: &mut BareInstance) {
+        if bare.check_serving().is_ok() && !bare.ownership.has_failed() && self.healing.is_none() {
+            self.log.check(&mut bare.outputs);
+        }
     }
 
     /// Starts whatever the disk can start. Returns whether it has nothing left to do.
     pub fn drive(&mut self, bare: &mut BareInstance) -> bool {
         if bare.ownership.has_failed() {
             return self.log.abandon(&mut bare.outputs);
+        }
+        if let Some(healing) = &mut self.healing {
+            let ownership = &mut bare.ownership;
+            ownership.heals_before_closing = ownership.course == Course::Close;
+            // Files that are about to be removed need no healing, and there may be no room for one.
+            if ownership.course == Course::Destroy && ownership.acked() >= ownership.taken {
+                ownership.held_after = None;
+                if ownership.watermarks.destroyed && self.log.disk_is_idle() {
+                    self.log.remove_all(&mut bare.outputs);
+                }
+                return self.log.disk_is_idle();
+            }
+            if !healing.drive(&mut self.log, &self.store, bare) {
+                return false;
+            }
+            (self.healing, bare.ownership.held_after) = (None, None);
         }
         if let Some(counter) = self.log.skip_the_log(&bare.ownership, &self.store) {
             bare.ownership.taken = counter;
@@ -70,7 +101,7 @@ impl ServingStore {
             self.log.drive(&bare.ownership, &self.store, &mut bare.outputs);
         }
         let ownership = &mut bare.ownership;
-        ownership.watermarks.sealed = counter_of(self.log.tip());
+        ownership.note_sealed(counter_of(self.log.tip()));
         if Bug::AdvanceBeforeLocalSync.is_planted() {
             ownership.advance(self.log.announce());
         }
@@ -84,12 +115,31 @@ impl ServingStore {
     }
 
     pub fn disk_done(&mut self, lane: Lane, result: DiskResult, bare: &mut BareInstance) {
+        let is_damaged = matches!(result, Ok(DiskReply::Damaged));
+        match &mut self.healing {
+            None if is_damaged => self.healing = Some(Healing::begin(bare)),
+            Some(healing) if is_damaged || result.as_ref().is_err_and(is_full) => {
+                healing.set_back(!is_damaged, bare);
+            }
+            Some(healing) if healing.is_confirming() && result.is_ok() => {}
+            _ => return self.finish_task(lane, result, bare),
+        }
+        self.log.cancel(lane);
+    }
+
+    fn finish_task(&mut self, lane: Lane, result: DiskResult, bare: &mut BareInstance) {
         if result.is_err() && !self.log.disk_failed(lane) {
             return;
         }
         let result = result.map_err(Error::disk);
         match result.and_then(|reply| self.log.disk_done(lane, reply, &mut bare.outputs)) {
-            Ok(true) if !bare.ownership.has_failed() => bare.ownership.advance(self.log.announce()),
+            Ok(true) if !bare.ownership.has_failed() => {
+                bare.ownership.advance(self.log.announce());
+                // No call may be waiting, to have the advance sent.
+                if self.healing.is_some() {
+                    bare.demand_confirmation();
+                }
+            }
             Ok(_) => {}
             Err(error) => bare.storage_failed(error),
         }

@@ -1,13 +1,13 @@
 //! A volume's disk operations, as system calls on a real directory.
 
+use super::damage_report::DamageReport;
 use super::held::HeldFiles;
 use super::inherited::{CHANGED, InheritedFiles, STORE, about};
-use super::intrusion::{IntrusionWatch, WriteReports};
-use super::needed::NeededFiles;
+use super::needed::{NeededFiles, Rereading, check_whole};
 use super::notice::LockNotice;
-use crate::disk::{KEPT_FOR_DELETIONS, ROOM_PATIENCE};
+use crate::disk::{KEPT_FOR_DELETIONS, ROOM_PATIENCE, is_full};
 use crate::fingerprint::Fingerprinter;
-use crate::{BootFiles, DiskOp, DiskReply, DiskResult, FileKind, FileName, Fingerprint};
+use crate::{BootFiles, DiskOp, DiskReply, DiskResult, FileKind, FileName};
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
@@ -36,6 +36,7 @@ pub struct Directory {
     /// From the boot's sync until the files are known to be durable.
     inherited: Mutex<Option<InheritedFiles>>,
     last_removal: Mutex<Option<Instant>>,
+    report: Mutex<DamageReport>,
 }
 
 /// A file that this instance created. It appends to no other.
@@ -45,8 +46,6 @@ struct Growing {
     /// With the zeros.
     length: u64,
     content: Box<Fingerprinter>,
-    /// Of a log. Nothing rests on a checkpoint until it has been read through.
-    watch: Option<IntrusionWatch>,
     /// Under a log's name. It shows a boot that this directory is no copy.
     _presence: Option<LockNotice>,
 }
@@ -54,15 +53,15 @@ struct Growing {
 impl Directory {
     /// Takes the directory of one instance of one volume.
     pub fn new(dir: Dir) -> Self {
-        let (log, checkpoint, needed, held, inherited, last_removal) = Default::default();
-        Self { dir, log, checkpoint, needed, held, inherited, last_removal }
+        let (log, checkpoint, needed, held, inherited, last_removal, report) = Default::default();
+        Self { dir, log, checkpoint, needed, held, inherited, last_removal, report }
     }
 
     /// Carries out `op`, and returns once it is done.
     ///
     /// # Errors
-    /// The operating system's, with the file's name. It is `NotFound` if the directory, or a file that the
-    /// next boot needs, has been deleted, moved or replaced.
+    /// The operating system's, with the file's name. It is `NotFound` if the directory has been deleted,
+    /// moved or replaced.
     pub fn perform(&self, op: DiskOp) -> DiskResult {
         match op {
             DiskOp::List => return self.list(),
@@ -70,35 +69,92 @@ impl Directory {
                 return self.read(file, offset, length).map(DiskReply::Bytes).map_err(about(file));
             }
             DiskOp::Append { file, offset, bytes } => {
-                let appended = self
-                    .settle_inherited()
-                    .and_then(|()| self.append(file, offset, &bytes).map_err(about(file)));
-                // A directory that is gone explains a failure best.
-                self.needed().check(&self.dir).and(appended)?;
-                let lacks = |part| self.lacks_room(offset + bytes.len() as u64, part);
-                if file.kind == FileKind::Log && lacks(1)? {
-                    return Ok(if lacks(4)? {
-                        DiskReply::AllButFull
-                    } else {
-                        DiskReply::NearlyFull
-                    });
-                }
+                return self.append_and_check(file, offset, &bytes);
             }
             DiskOp::Sync(files) => return self.sync(files),
             DiskOp::Repair => self.settle_inherited()?,
             DiskOp::Trim { file, length } => self.trim(file, length).map_err(about(file))?,
-            DiskOp::Remove(files) => {
-                *self.last_removal() = Some(Instant::now());
-                self.close_checkpoint(&files)?;
-                // What is to replace the files must still be there.
-                self.needed().check(&self.dir)?;
-                self.needed().forget(&files);
-                let is_pinned = files.iter().any(|&file| self.is_anothers_open_log(file));
-                let remove = |file| self.remove(file, is_pinned).map_err(about(file));
-                files.into_iter().try_for_each(remove)?;
+            DiskOp::Remove(files) => return self.remove_all(files),
+            DiskOp::Check { is_thorough } => {
+                let checked = self.needed().check(&self.dir);
+                let rereadings = self.needed().rereadings(is_thorough);
+                let reread = || rereadings.into_iter().try_for_each(Rereading::check);
+                return self.judge(checked.and_then(|()| reread()));
+            }
+            DiskOp::StartAfresh => {
+                *self.slot(FileKind::Log) = None;
+                *self.slot(FileKind::Checkpoint) = None;
+                *self.inherited() = None;
+                *self.needed() = NeededFiles::default();
+                self.report().note_attempt();
             }
         }
         Ok(DiskReply::Done)
+    }
+
+    /// A file that is not as it was is damage, as long as the directory is there to heal in.
+    fn judge(&self, checked: io::Result<()>) -> DiskResult {
+        self.dir.check_in_place()?;
+        match checked {
+            Err(damage) if damage.kind() == ErrorKind::NotFound => {
+                self.report().note_damage(damage);
+                Ok(DiskReply::Damaged)
+            }
+            checked => checked.map(|()| DiskReply::Done),
+        }
+    }
+
+    fn append_and_check(&self, file: FileName, offset: u64, bytes: &[u8]) -> DiskResult {
+        let appended = self
+            .settle_inherited()
+            .and_then(|()| self.append(file, offset, bytes).map_err(about(file)));
+        if appended.as_ref().is_err_and(is_full) {
+            self.report().note_full_disk();
+        }
+        let checked = match appended {
+            // After a failed sync, the disk is not trusted with a healing.
+            Err(it) if !is_full(&it) && ![ErrorKind::NotFound, CHANGED].contains(&it.kind()) => {
+                Err(it)
+            }
+            appended => self.needed().check(&self.dir).and(appended),
+        };
+        let lacks = |part| self.lacks_room(offset + bytes.len() as u64, part);
+        let room = || match file.kind == FileKind::Log && lacks(1)? {
+            true if lacks(4)? => Ok(DiskReply::AllButFull),
+            true => Ok(DiskReply::NearlyFull),
+            false => Ok(DiskReply::Done),
+        };
+        match self.judge(checked)? {
+            DiskReply::Done => room().or_else(|error| self.judge(Err(error))),
+            damaged => Ok(damaged),
+        }
+    }
+
+    fn remove_all(&self, files: Vec<FileName>) -> DiskResult {
+        *self.last_removal() = Some(Instant::now());
+        self.needed().forget(&files);
+        // What is to replace the files must be sound, since they may be the last that are.
+        let successor = self.slot(FileKind::Checkpoint).take();
+        let successor = successor.filter(|it| !files.contains(&it.name));
+        let ends_a_healing = successor.is_some() && self.report().is_healing();
+        let checked = self.needed().check(&self.dir);
+        let reread = |it: Growing| check_whole(it.name, &it.file, it.content.finish());
+        if self.judge(checked.and_then(|()| successor.map_or(Ok(()), reread)))? != DiskReply::Done {
+            return Ok(DiskReply::Damaged);
+        }
+        // A boot refuses a file with a damaged header, so no power cut may bring one back.
+        let directory = ends_a_healing.then(|| self.dir.prepare_sync()).transpose()?;
+        let is_pinned = files.iter().any(|&file| self.is_anothers_open_log(file));
+        files.into_iter().try_for_each(|file| self.remove(file, is_pinned).map_err(about(file)))?;
+        if let Some(directory) = directory {
+            directory.sync()?;
+            self.report().note_end();
+        }
+        Ok(DiskReply::Done)
+    }
+
+    fn report(&self) -> MutexGuard<'_, DamageReport> {
+        self.report.lock().expect("no disk operation panics")
     }
 
     fn slot(&self, kind: FileKind) -> MutexGuard<'_, Option<Growing>> {
@@ -168,7 +224,6 @@ impl Directory {
             let (file, is_log) = (self.create(name)?, name.kind == FileKind::Log);
             *slot = Some(Growing {
                 name,
-                watch: is_log.then(|| WriteReports::of_the_process().watch(&file)),
                 file: file.into(),
                 length: 0,
                 content: Box::default(),
@@ -185,8 +240,7 @@ impl Directory {
             return Err(error);
         }
         growing.content.add(bytes);
-        self.needed().note_append(name, &growing.file, growing.content.finish())?;
-        growing.watch.as_mut().map_or(Ok(()), |it| self.needed().check_growing(&self.dir, name, it))
+        self.needed().note_append(name, &growing.file, growing.content.finish())
     }
 
     /// Whether less is free than one `part` of the room that is kept for deletions.
@@ -207,7 +261,11 @@ impl Directory {
 
     /// Unlike a sync, a write that found no room can be repeated.
     fn write(&self, growing: &mut Growing, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let is_room_due = || self.last_removal().is_some_and(|it| it.elapsed() < ROOM_PATIENCE);
+        // A healing tries again by itself, and must not keep the disk full meanwhile.
+        let is_room_due = || {
+            self.last_removal().is_some_and(|it| it.elapsed() < ROOM_PATIENCE)
+                && !self.report().is_healing()
+        };
         loop {
             match self.change(growing.name, || growing.write(offset, bytes)) {
                 Err(it) if it.kind() == ErrorKind::StorageFull && is_room_due() => {
@@ -216,22 +274,6 @@ impl Directory {
                 written => return written,
             }
         }
-    }
-
-    /// Reads it through if it is to replace the `removed` files, which may be the last sound ones.
-    fn close_checkpoint(&self, removed: &[FileName]) -> io::Result<()> {
-        let mut slot = self.slot(FileKind::Checkpoint);
-        if let Some(Growing { name, file, content, .. }) = &*slot
-            && !removed.contains(name)
-            && Fingerprint::of_start(file, content.length())? != content.finish()
-        {
-            return Err(io::Error::new(
-                ErrorKind::NotFound,
-                format!("the file {name} has been overwritten"),
-            ));
-        }
-        *slot = None;
-        Ok(())
     }
 
     /// Sets this instance's own changes to a file apart from those of others.
@@ -339,10 +381,9 @@ impl Growing {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::os::container::with_and_without_fanotify;
+    use crate::Fingerprint;
     use crate::os::inherited::AFTER_SYNC;
     use std::path::Path;
-    use std::process::Command;
 
     /// Its room matters on any disk.
     const LARGE: u64 = 1 << 40;
@@ -385,7 +426,7 @@ mod tests {
         directory.perform(DiskOp::Sync(BootFiles { verified, unfinished: Vec::new() })).unwrap();
         assert!(path.exists());
         let appended = directory.perform(DiskOp::Append { file, offset: 0, bytes: vec![2; 64] });
-        assert!(appended.unwrap_err().to_string().contains("has been deleted"));
+        assert_eq!(appended.unwrap(), DiskReply::Damaged);
     }
 
     #[test]
@@ -407,71 +448,57 @@ mod tests {
         }
     }
 
-    /// How many appends succeed after `damage` has come during the owner's own write to a log of `length`.
-    fn appends_after(length: u64, damage: impl FnOnce(&Path) -> io::Result<()>) -> usize {
-        // One report has every log of the process read again.
-        static ALONE: Mutex<()> = Mutex::new(());
-        let _alone = ALONE.lock();
-        let scratch = tempfile::tempdir().unwrap();
-        let directory = Directory::new(Dir::at(scratch.path()).unwrap());
-        let file = FileName { counter: 1, kind: FileKind::Log };
-        let append = |offset, length| {
-            directory.perform(DiskOp::Append { file, offset, bytes: vec![1; length as usize] })
-        };
-        append(0, length).unwrap();
-        directory.change(file, || damage(&scratch.path().join(file.to_string()))).unwrap();
-        (0..100).take_while(|count| append(length + 64 * count, 64).is_ok()).count()
+    /// Damages the file during the owner's own write, so that its change time shows nothing.
+    fn hide_damage(directory: &Directory, file: FileName) {
+        let other = directory.dir.open_to_rewrite(&file.to_string()).unwrap();
+        directory.change(file, || other.write_all_at(&[0], 20)).unwrap();
     }
 
-    /// While the file stays open, the kernel's report is like that of an append.
-    fn unreported_damage(log: &Path) -> io::Result<()> {
-        std::mem::ManuallyDrop::new(File::options().write(true).open(log)?).write_all_at(&[0], 20)
+    fn with_hidden_damage(scratch: &Path, file: FileName, length: u64) -> Directory {
+        let directory = Directory::new(Dir::at(scratch).unwrap());
+        let append = DiskOp::Append { file, offset: 0, bytes: vec![1; length as usize] };
+        assert_eq!(directory.perform(append).unwrap(), DiskReply::Done);
+        hide_damage(&directory, file);
+        directory
     }
+
+    const LOG: FileName = FileName { counter: 1, kind: FileKind::Log };
 
     #[test]
-    fn damage_by_the_owners_own_process_stops_the_very_next_write() {
-        let damage = |log: &Path| File::options().write(true).open(log)?.write_all_at(&[0], 20);
-        with_and_without_fanotify(|| assert_eq!(appends_after(64 << 10, damage), 0));
-    }
-
-    #[test]
-    fn damage_that_comes_during_the_owners_own_write_stops_the_next() {
-        let by_another_process = |log: &Path| {
-            let script = r#"printf x | dd of="$0" bs=1 seek=900000 conv=notrunc status=none"#;
-            Command::new("sh").args(["-c", script]).arg(log).status().map(drop)
-        };
-        with_and_without_fanotify(|| {
-            assert_eq!(appends_after(64, unreported_damage), 0);
-            assert_eq!(appends_after(1 << 20, by_another_process), 0);
-        });
-    }
-
-    #[test]
-    fn damage_that_is_not_reported_is_found_within_two_passes_over_the_log() {
-        assert!(appends_after(64 << 10, unreported_damage) <= 32);
-    }
-
-    /// Expected to fail: each append would have to read the whole log, even with fanotify.
-    #[test]
-    #[should_panic = "it goes on"]
-    fn known_issue_damage_that_is_not_reported_stops_the_very_next_write() {
-        // Other processes may have all of the user's groups for a while, and other tests cause reports.
-        for _ in 0..600 {
-            assert_eq!(appends_after(64 << 10, unreported_damage), 0, "it goes on");
-            std::thread::sleep(Duration::from_millis(100));
+    fn damage_that_an_append_hides_is_found_within_two_passes_over_the_log() {
+        for (length, most) in [(64, 0), (64 << 10, 32)] {
+            let scratch = tempfile::tempdir().unwrap();
+            let directory = with_hidden_damage(scratch.path(), LOG, length);
+            let append = |count: u64| {
+                let (offset, bytes) = (length + 64 * count, vec![1; 64]);
+                directory.perform(DiskOp::Append { file: LOG, offset, bytes }).unwrap()
+            };
+            assert!((0..=most).any(|count| append(count) == DiskReply::Damaged));
         }
     }
 
     #[test]
-    fn no_file_is_removed_for_a_checkpoint_with_damage_that_was_not_reported() {
+    fn each_check_rereads_a_log_that_has_grown_and_a_thorough_one_rereads_every_file() {
+        for (file, is_thorough) in [(LOG, false), (LOG, true), (LOG.its_checkpoint(), true)] {
+            let scratch = tempfile::tempdir().unwrap();
+            let directory = with_hidden_damage(scratch.path(), file, 1 << 20);
+            let check = || directory.perform(DiskOp::Check { is_thorough }).unwrap();
+            assert_eq!(check(), DiskReply::Damaged);
+            directory.perform(DiskOp::StartAfresh).unwrap();
+            assert_eq!(check(), DiskReply::Done);
+        }
+    }
+
+    #[test]
+    fn no_file_is_removed_for_a_checkpoint_with_damage_that_an_append_hid() {
         let scratch = tempfile::tempdir().unwrap();
         let directory = Directory::new(Dir::at(scratch.path()).unwrap());
         let [old, new] = [1, 2].map(|counter| FileName { counter, kind: FileKind::Checkpoint });
         for file in [old, new] {
             directory.perform(DiskOp::Append { file, offset: 0, bytes: vec![1; 64] }).unwrap();
         }
-        directory.change(new, || unreported_damage(&scratch.path().join(new.to_string()))).unwrap();
-        directory.perform(DiskOp::Remove(vec![old])).unwrap_err();
+        hide_damage(&directory, new);
+        assert_eq!(directory.perform(DiskOp::Remove(vec![old])).unwrap(), DiskReply::Damaged);
         assert!(scratch.path().join(old.to_string()).exists());
     }
 
@@ -485,6 +512,7 @@ mod tests {
         AFTER_SYNC.set(Some(Box::new(move || std::fs::rename(copy, path).unwrap())));
         let verified = vec![(old, Fingerprint::of(&[1; 64][..]).unwrap())];
         directory.perform(DiskOp::Sync(BootFiles { verified, unfinished: Vec::new() })).unwrap();
-        directory.perform(DiskOp::Append { file, offset: 0, bytes: vec![2; 64] }).unwrap();
+        let appended = directory.perform(DiskOp::Append { file, offset: 0, bytes: vec![2; 64] });
+        assert_eq!(appended.unwrap(), DiskReply::Done);
     }
 }

@@ -11,7 +11,7 @@ use nix::libc::FAN_REPORT_FID;
 use nix::sys::fanotify::{EventFFlags, Fanotify, InitFlags, MarkFlags, MaskFlags};
 use std::fs::File;
 use std::io;
-use std::sync::{Arc, LazyLock, Mutex, MutexGuard, Once, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, Once, PoisonError};
 
 /// A check rereads this much more than was appended, so a pass ends before the file has doubled.
 const PATROL_BYTES: u64 = 4 << 10;
@@ -43,12 +43,6 @@ pub(crate) struct WrittenBy {
 }
 
 impl WriteReports {
-    /// For key-value volumes, of which a process may have thousands.
-    pub fn of_the_process() -> &'static Self {
-        static REPORTS: LazyLock<WriteReports> = LazyLock::new(WriteReports::default);
-        &REPORTS
-    }
-
     fn queue(&self) -> MutexGuard<'_, ReportQueue> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }

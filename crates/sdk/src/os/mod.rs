@@ -1,8 +1,6 @@
 //! The real disk and link, and how a program in an enclave comes by them.
 
-#[cfg(test)]
-#[path = "../../tests/damage/container.rs"]
-mod container;
+mod damage_report;
 mod dir_disk;
 mod directory;
 mod held;
@@ -19,6 +17,7 @@ mod promotion;
 mod settings;
 mod signals;
 mod stamps;
+mod synced;
 mod tcp_link;
 
 pub use dir_disk::{DirDisk, DiskThreads};

@@ -1,33 +1,36 @@
 //! The files that the next boot will need, and the check that it would find them.
 //!
 //! A write to a deleted file syncs like any other, so without this a volume would go on acking
-//! writes that no boot can ever show. Nor does anything keep others from writing to a file. One that
-//! another may have changed is synced and read through again.
+//! writes that no boot can ever show. Each check fails with `NotFound` if it finds damage.
 
-use super::inherited::{STORE, sync_rewritten};
-use super::intrusion::IntrusionWatch;
-use crate::fingerprint::Tail;
+use super::inherited::STORE;
+use super::synced::{SyncedBytes, starts_with};
 use crate::format::file::{LastBlock, is_empty_block};
-use crate::{BootFiles, FileName, Fingerprint};
+use crate::{BootFiles, FileKind, FileName, Fingerprint};
 use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use tallyguard_enclave::{Dir, FileId};
 
 struct Needed {
     name: FileName,
     text: String,
-    /// None if it had gone by the time of the boot's sync. It is held open so that a write needs no
-    /// free descriptor.
-    held: Option<(FileId, Arc<File>)>,
-    /// The part of it that is needed.
-    content: Fingerprint,
-    /// From when it last had that, or before. None while this instance is changing it.
-    changed: Option<ChangeTime>,
+    /// None if it had gone by the time of the boot's sync.
+    held: Option<HeldFile>,
+    /// It is a log with appends since it was last read through, and those can hide damage.
+    is_unread: bool,
 }
 
-type ChangeTime = (i64, i64);
+/// It is held open so that a write needs no free descriptor.
+struct HeldFile {
+    id: FileId,
+    file: Arc<File>,
+    synced: SyncedBytes,
+}
+
+/// The reading of a whole file, which must hold up no append.
+pub(super) struct Rereading(FileName, Arc<File>, Fingerprint);
 
 #[derive(Default)]
 pub(super) struct NeededFiles {
@@ -45,12 +48,14 @@ impl NeededFiles {
 
     /// Call it before this instance changes the file, and [`Self::end_change`] right after.
     pub fn begin_change(&mut self, dir: &Dir, name: FileName) -> io::Result<()> {
-        let Some(needed) = self.named(name) else { return Ok(()) };
-        needed.check_content(dir).map(|()| needed.changed = None)
+        let Some(held) = self.held(name) else { return Ok(()) };
+        intact_if(held.synced.seems_intact(dir, STORE, &held.file)?, name)?;
+        held.synced.begin_change();
+        Ok(())
     }
 
     pub fn end_change(&mut self, name: FileName) -> io::Result<()> {
-        self.named(name).map_or(Ok(()), |it| it.change_time().map(|now| it.changed = now))
+        self.held(name).map_or(Ok(()), |held| held.synced.end_change(&held.file))
     }
 
     /// Call it once an append is synced.
@@ -60,40 +65,36 @@ impl NeededFiles {
         file: &Arc<File>,
         content: Fingerprint,
     ) -> io::Result<()> {
-        match self.named(name) {
-            Some(needed) => needed.check_tail(file).map(|()| needed.content = content),
-            None => Needed::new(name, Some(file.clone()), content).map(|it| self.files.push(it)),
+        if self.held(name).is_none() {
+            self.files.push(Needed::new(name, Some(file.clone()), Fingerprint::of(io::empty())?)?);
         }
+        let is_log = name.kind == FileKind::Log;
+        self.named(name).into_iter().for_each(|needed| needed.is_unread = is_log);
+        let extend = if is_log { SyncedBytes::extend } else { SyncedBytes::extend_unread };
+        intact_if(self.held(name).is_some_and(|held| extend(&mut held.synced, file, content)), name)
     }
 
-    /// Call it once an append is synced, since that can hide another's write from the change time.
-    pub fn check_growing(
-        &mut self,
-        dir: &Dir,
-        name: FileName,
-        watch: &mut IntrusionWatch,
-    ) -> io::Result<()> {
-        let Some(needed @ Needed { held: Some((_, file)), .. }) = self.named(name).map(|it| &*it)
-        else {
-            return Ok(());
+    /// Of the logs whose appends may have hidden damage, or else of `all` the files.
+    pub fn rereadings(&mut self, all: bool) -> Vec<Rereading> {
+        let rereading = |needed: &mut Needed| {
+            let is_due = std::mem::take(&mut needed.is_unread) || all;
+            let held = needed.held.as_ref().filter(|_| is_due)?;
+            Some(Rereading(needed.name, held.file.clone(), held.synced.content()))
         };
-        match watch.take_report(file) {
-            Some(true) => needed.sync_and_compare(dir, file),
-            Some(false) if watch.patrol(file, needed.content)? => Ok(()),
-            Some(false) => Err(needed.gone("overwritten")),
-            None => needed.compare(file),
-        }
+        self.files.iter_mut().filter_map(rereading).collect()
     }
 
     /// Takes `copy` in place of the inherited file that had its name.
     pub fn note_replacement(&mut self, name: &str, copy: &File) -> io::Result<()> {
-        let id = FileId::of(copy)?;
-        let is_replaced =
-            |it: &&mut Needed| it.text == name && it.held.as_ref().is_some_and(|it| it.0 != id);
-        if let Some(needed) = self.files.iter_mut().find(is_replaced) {
-            *needed = Needed::new(needed.name, Some(copy.try_clone()?.into()), needed.content)?;
+        let (id, needed) = (FileId::of(copy)?, self.files.iter_mut().find(|it| it.text == name));
+        if let Some(held) = needed.and_then(|it| it.held.as_mut()).filter(|it| it.id != id) {
+            *held = HeldFile::new(copy.try_clone()?.into(), held.synced.content())?;
         }
         Ok(())
+    }
+
+    fn held(&mut self, name: FileName) -> Option<&mut HeldFile> {
+        self.named(name)?.held.as_mut()
     }
 
     fn named(&mut self, name: FileName) -> Option<&mut Needed> {
@@ -101,16 +102,15 @@ impl NeededFiles {
     }
 
     pub fn id_of(&self, name: FileName) -> Option<FileId> {
-        self.files.iter().find(|needed| needed.name == name)?.held.as_ref().map(|(id, _)| *id)
+        self.files.iter().find(|needed| needed.name == name)?.held.as_ref().map(|it| it.id)
     }
 
     pub fn forget(&mut self, names: &[FileName]) {
         self.files.retain(|needed| !names.contains(&needed.name));
     }
 
-    /// Fails with `NotFound` if the directory or any of the files is no longer in its place.
+    /// Looks at each file's place, last bytes and change time.
     pub fn check(&mut self, dir: &Dir) -> io::Result<()> {
-        dir.check_in_place()?;
         while let Some((lost, error)) =
             self.files.iter_mut().find_map(|it| it.check(dir).err().map(|error| (it.name, error)))
         {
@@ -140,50 +140,37 @@ impl NeededFiles {
 
 impl Needed {
     fn new(name: FileName, file: Option<Arc<File>>, content: Fingerprint) -> io::Result<Self> {
-        let held = file.map(|file| FileId::of(&file).map(|id| (id, file))).transpose()?;
-        let needed = Self { name, text: name.to_string(), held, content, changed: None };
-        Ok(Self { changed: needed.change_time()?, ..needed })
-    }
-
-    fn change_time(&self) -> io::Result<Option<ChangeTime>> {
-        let found = self.held.as_ref().map(|(_, file)| file.metadata()).transpose()?;
-        Ok(found.map(|it| (it.ctime(), it.ctime_nsec())))
+        let held = file.map(|file| HeldFile::new(file, content)).transpose()?;
+        Ok(Self { name, text: name.to_string(), held, is_unread: false })
     }
 
     fn check(&mut self, dir: &Dir) -> io::Result<()> {
-        let (id, _) = self.held.as_ref().ok_or_else(|| self.gone("deleted"))?;
-        dir.check_holds(&self.text, *id, self.content.length())?;
-        self.check_content(dir)
+        let held = self.held.as_mut().ok_or_else(|| damage(self.name, "deleted"))?;
+        dir.check_holds(&self.text, held.id, held.synced.content().length())?;
+        intact_if(held.synced.seems_intact(dir, STORE, &held.file)?, self.name)
     }
+}
 
-    fn check_content(&mut self, dir: &Dir) -> io::Result<()> {
-        let Some((_, file)) = &self.held else { return Ok(()) };
-        self.check_tail(file)?;
-        let now = self.change_time()?;
-        if self.changed.is_some() && self.changed != now {
-            self.sync_and_compare(dir, file)?;
-            self.changed = now;
-        }
-        Ok(())
+impl HeldFile {
+    fn new(file: Arc<File>, content: Fingerprint) -> io::Result<Self> {
+        Ok(Self { id: FileId::of(&file)?, synced: SyncedBytes::new(&file, content)?, file })
     }
+}
 
-    fn sync_and_compare(&self, dir: &Dir, file: &File) -> io::Result<()> {
-        sync_rewritten(dir, STORE, file).and_then(|()| self.compare(file))
+impl Rereading {
+    pub fn check(self) -> io::Result<()> {
+        check_whole(self.0, &self.1, self.2)
     }
+}
 
-    fn compare(&self, file: &File) -> io::Result<()> {
-        let is_same = Fingerprint::of_start(file, self.content.length())? == self.content;
-        if is_same { Ok(()) } else { Err(self.gone("overwritten")) }
-    }
+pub(super) fn check_whole(name: FileName, file: &File, content: Fingerprint) -> io::Result<()> {
+    intact_if(starts_with(file, content), name)
+}
 
-    /// Times can be too coarse to show that a backup has been copied over a file.
-    fn check_tail(&self, file: &File) -> io::Result<()> {
-        let mut found = Tail::default();
-        file.read_at(&mut found, self.content.length().saturating_sub(size_of::<Tail>() as u64))?;
-        if found == self.content.tail { Ok(()) } else { Err(self.gone("overwritten")) }
-    }
+fn intact_if(is_intact: bool, name: FileName) -> io::Result<()> {
+    if is_intact { Ok(()) } else { Err(damage(name, "overwritten, or cannot be read")) }
+}
 
-    fn gone(&self, fate: &str) -> io::Error {
-        io::Error::new(ErrorKind::NotFound, format!("the file {} has been {fate}", self.text))
-    }
+fn damage(name: FileName, fate: &str) -> io::Error {
+    io::Error::new(ErrorKind::NotFound, format!("the file {name} has been {fate}"))
 }

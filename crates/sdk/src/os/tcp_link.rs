@@ -4,7 +4,7 @@
 
 use super::signals::with_signals_blocked;
 use crate::driver::sleep_until;
-use crate::{Inbox, Link, TICK};
+use crate::{CHECK_INTERVAL, Inbox, Link, TICK};
 use mio::net::TcpStream;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry, Token};
@@ -185,6 +185,7 @@ impl Shared {
     /// The pump, which is the link's thread.
     fn run(&self, mut poll: Poll, agent: SocketAddr) {
         let mut events = Events::with_capacity(4);
+        let mut check_at = Instant::now() + CHECK_INTERVAL;
         while !self.wire().dropped {
             if events.iter().any(|event| event.token() == SOCKET)
                 && let Ok(mut reading) = self.reading.try_lock()
@@ -201,9 +202,13 @@ impl Shared {
             if self.wire().tick_at.take_if(|at| *at <= now).is_some() {
                 self.tell(Inbox::tick);
             }
+            if check_at <= now {
+                check_at = now + CHECK_INTERVAL;
+                self.tell(Inbox::check_files);
+            }
             let Wire { tick_at, connect_at, .. } = *self.wire();
-            let next = tick_at.into_iter().chain(connect_at).min();
-            check_poll(poll.poll(&mut events, next.map(|at| at.saturating_duration_since(now))));
+            let next = tick_at.into_iter().chain(connect_at).fold(check_at, Instant::min);
+            check_poll(poll.poll(&mut events, Some(next.saturating_duration_since(now))));
         }
     }
 

@@ -8,6 +8,7 @@ mod failed_syncs;
 mod forgery;
 mod handles;
 mod handshakes;
+mod healing;
 mod hints;
 mod moves;
 mod ports;

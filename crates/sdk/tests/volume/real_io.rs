@@ -165,21 +165,30 @@ fn bad_settings_are_named() {
 type Backup = Vec<(PathBuf, Vec<u8>)>;
 type Mishap = fn(&Path, &Backup);
 
-/// What can happen to a running volume's directory, and what the error then says.
-const MISHAPS: [(&str, Mishap); 10] = [
-    ("deleted", |dir, _| fs::remove_dir_all(dir).unwrap()),
-    ("moved", |dir, _| fs::rename(dir, dir.with_extension("old")).unwrap()),
-    ("replaced", |dir, old| {
+/// What can happen to a running volume's directory.
+const MISHAPS: [Mishap; 3] = [
+    |dir, _| fs::remove_dir_all(dir).unwrap(),
+    |dir, _| fs::rename(dir, dir.with_extension("old")).unwrap(),
+    |dir, old| {
         fs::remove_dir_all(dir).and_then(|()| fs::create_dir(dir)).unwrap();
         old.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
-    }),
-    ("deleted", |dir, _| fs::remove_file(&files(dir)[0]).unwrap()),
-    ("deleted", |dir, _| fs::remove_file(&files(dir)[1]).unwrap()),
-    ("cut short", |dir, _| fs::write(&files(dir)[0], "").unwrap()),
-    ("overwritten", |_, old| fs::write(&old[1].0, &old[1].1).unwrap()),
-    ("overwritten", |_, old| fs::write(&old[0].0, vec![0; old[0].1.len()]).unwrap()),
-    ("overwritten", |dir, _| damage_the_middle(&files(dir)[0])),
-    ("overwritten", |dir, _| damage_the_middle(&files(dir)[1])),
+    },
+];
+
+/// And to its files.
+const DAMAGES: [Mishap; 9] = [
+    |dir, _| fs::remove_file(&files(dir)[0]).unwrap(),
+    |dir, _| fs::remove_file(&files(dir)[1]).unwrap(),
+    |dir, _| files(dir).iter().for_each(|file| fs::remove_file(file).unwrap()),
+    |dir, _| fs::write(&files(dir)[0], "").unwrap(),
+    |dir, old| {
+        let copy = dir.join("copy");
+        fs::write(&copy, &old[1].1).and_then(|()| fs::rename(copy, &old[1].0)).unwrap();
+    },
+    |_, old| fs::write(&old[1].0, &old[1].1).unwrap(),
+    |_, old| fs::write(&old[0].0, vec![0; old[0].1.len()]).unwrap(),
+    |dir, _| damage_the_middle(&files(dir)[0]),
+    |dir, _| damage_the_middle(&files(dir)[1]),
 ];
 
 fn damage_the_middle(path: &Path) {
@@ -192,14 +201,14 @@ fn damage_the_middle(path: &Path) {
 fn an_owner_goes_on_when_its_files_are_linked_or_copied_over_with_the_same_bytes() {
     let (mesh, scratch) = (MemoryMesh::new(0), tempfile::tempdir().unwrap());
     let dir = scratch.path().join("volume");
-    let (volume, _) = with_two_logs(&mesh, &dir);
+    let (volume, old) = with_two_logs(&mesh, &dir);
     for file in files(&dir) {
         fs::hard_link(&file, scratch.path().join(file.file_name().unwrap())).unwrap();
         volume.put("a", "4").unwrap();
         fs::write(&file, fs::read(&file).unwrap()).unwrap();
         volume.put("a", "5").unwrap();
     }
-    assert_eq!(files(&dir).len(), 2);
+    assert_eq!(files(&dir), Vec::from_iter(old.into_iter().map(|(path, _)| path)));
 }
 
 /// A running volume with an earlier launch's log and its own, and a copy from one write ago.
@@ -215,8 +224,8 @@ fn with_two_logs(mesh: &MemoryMesh, dir: &Path) -> (Volume, Backup) {
 }
 
 #[test]
-fn no_write_is_acked_once_the_next_boot_would_not_find_the_files() {
-    for (said, mishap) in MISHAPS {
+fn no_write_is_acked_once_the_next_boot_would_not_find_the_directory() {
+    for mishap in MISHAPS {
         let (mesh, scratch) = (MemoryMesh::new(0), tempfile::tempdir().unwrap());
         let dir = scratch.path().join("volume");
         let (volume, old) = with_two_logs(&mesh, &dir);
@@ -224,8 +233,40 @@ fn no_write_is_acked_once_the_next_boot_would_not_find_the_files() {
         mishap(&dir, &old);
         let error = volume.put("a", "4").unwrap_err();
         assert_eq!((error.code(), error.is_fatal()), (Code::Io, true));
-        assert!(error.to_string().contains(said), "{error}");
+        assert!(error.to_string().contains("deleted, moved or replaced"), "{error}");
         assert_eq!(mesh.cell().volumes, head);
+    }
+}
+
+#[test]
+fn an_owner_heals_its_files_before_it_acks_a_write_or_closes() {
+    for (damage, closes) in DAMAGES.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (mesh, scratch) = (MemoryMesh::new(0), tempfile::tempdir().unwrap());
+        let dir = scratch.path().join("volume");
+        let (volume, old) = with_two_logs(&mesh, &dir);
+        damage(&dir, &old);
+        if closes { volume.close() } else { volume.put("b", "4").map(drop) }.unwrap();
+        assert!(old.iter().all(|(damaged, _)| !damaged.exists()));
+        let next = Volume::open_in(enclave(&mesh, agent(&mesh, usize::MAX), &dir)).unwrap();
+        assert_eq!(next.get("a").unwrap().unwrap(), b"3");
+        assert_eq!(next.get("b").unwrap().is_none(), closes);
+    }
+}
+
+#[test]
+fn an_instance_whose_successor_has_removed_its_files_writes_no_new_ones() {
+    for closes in [false, true] {
+        let (mesh, scratch) = (MemoryMesh::new(0), tempfile::tempdir().unwrap());
+        let dir = scratch.path().join("volume");
+        let (old, own) = with_two_logs(&mesh, &dir);
+        let new = Volume::open_in(enclave(&mesh, agent(&mesh, usize::MAX), &dir)).unwrap();
+        while own.iter().any(|(file, _)| file.exists()) {
+            new.put("a", [4; 9000]).unwrap();
+        }
+        new.close().unwrap();
+        let before = files(&dir);
+        let late = if closes { old.close() } else { old.put("a", "late").map(drop) };
+        assert_eq!((late.unwrap_err().code(), files(&dir)), (Code::Fenced, before));
     }
 }
 
@@ -241,7 +282,7 @@ fn an_instance_whose_files_went_after_a_takeover_is_told_that_it_is_fenced() {
 }
 
 #[test]
-fn no_write_is_acked_once_a_backup_has_overwritten_an_earlier_launchs_log() {
+fn an_owner_heals_once_a_backup_has_overwritten_an_earlier_launchs_log() {
     for closes in [false, true] {
         let (mesh, dir) = (MemoryMesh::new(0), tempfile::tempdir().unwrap());
         let agent = agent(&mesh, usize::MAX);
@@ -257,7 +298,8 @@ fn no_write_is_acked_once_a_backup_has_overwritten_an_earlier_launchs_log() {
         let second = open();
         second.put("c", "3").unwrap();
         fs::write(&log, backup).unwrap();
-        assert_eq!(second.put("d", "4").unwrap_err().code(), Code::Io);
+        second.put("d", "4").unwrap();
+        assert_eq!(open().scan("").unwrap().len(), 4);
     }
 }
 
@@ -296,9 +338,9 @@ fn an_owner_goes_on_when_its_predecessor_wakes_and_finishes_a_checkpoint() {
 
     old.perform(whole_checkpoint()).unwrap();
     old.perform(DiskOp::Remove(vec![log(10)])).unwrap();
-    new.perform(append(log(30), 100)).unwrap();
+    assert_eq!(new.perform(append(log(30), 100)).unwrap(), DiskReply::Done);
     fs::remove_file(dir.path().join(CHECKPOINT.to_string())).unwrap();
-    assert!(new.perform(append(log(30), 200)).is_err());
+    assert_eq!(new.perform(append(log(30), 200)).unwrap(), DiskReply::Damaged);
 }
 
 #[test]
@@ -310,7 +352,7 @@ fn a_checkpoint_that_is_partial_or_that_no_record_names_excuses_no_lost_file() {
         new.perform(sync).unwrap();
         old.perform(written).unwrap();
         fs::remove_file(dir.path().join(log(10).to_string())).unwrap();
-        assert!(new.perform(append(log(30), 0)).is_err());
+        assert_eq!(new.perform(append(log(30), 0)).unwrap(), DiskReply::Damaged);
     }
 }
 
@@ -324,7 +366,8 @@ fn nothing_rests_on_a_file_that_changed_between_the_boots_read_and_its_sync() {
         let dir = tempfile::tempdir().unwrap();
         let (_old, new, sync) = two_instances(dir.path(), &[]);
         mishap(&dir.path().join(log(10).to_string()));
-        assert!(new.perform(sync).and_then(|_| new.perform(append(log(30), 0))).is_err());
+        let appended = new.perform(sync).and_then(|_| new.perform(append(log(30), 0)));
+        assert!(matches!(appended, Ok(DiskReply::Damaged) | Err(_)), "{appended:?}");
     }
 }
 

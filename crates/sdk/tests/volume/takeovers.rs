@@ -535,7 +535,7 @@ fn nothing_is_appended_after_a_load_from_held_files_that_have_gone() {
     real.perform(sync).unwrap();
     let file = FileName { counter: 1 << 20, kind: FileKind::Log };
     let appended = real.perform(DiskOp::Append { file, offset: 0, bytes: vec![1; 64] });
-    assert!(appended.unwrap_err().to_string().contains("has been deleted"));
+    assert_eq!(appended.unwrap(), tallyguard_sdk::DiskReply::Damaged);
 }
 
 #[test]

@@ -4,6 +4,6 @@ mod model;
 mod snapshot;
 mod timed;
 
-pub use model::{FailedSync, ModelDisk, Started};
+pub use model::{FailedSync, Flaw, ModelDisk, Started};
 pub use snapshot::{Damage, Snapshot};
 pub use timed::PendingSync;

@@ -36,6 +36,16 @@ struct File {
     name_is_synced: bool,
     /// Bytes whose writeback failed. They stay readable, and no later sync writes them.
     lost: Vec<Range<usize>>,
+    flaw: Option<Flaw>,
+}
+
+/// Damage to a file that is in use. Programs see it, snapshots do not, and it can be undone.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Flaw {
+    /// The file has lost its name.
+    Missing,
+    /// One byte is wrong: this many from the start, going round as often as it takes.
+    Flipped(usize),
 }
 
 /// Which of an operation's syncs fails.
@@ -104,6 +114,26 @@ impl ModelDisk {
         self.lock().files.values().any(|file| !file.lost.is_empty())
     }
 
+    /// Gives the file a flaw, or with None mends it. Returns whether there is such a file.
+    pub fn set_flaw(&self, name: FileName, flaw: Option<Flaw>) -> bool {
+        let mut directory = self.lock();
+        let Some(file) = directory.files.get_mut(&name) else { return false };
+        file.flaw = match flaw {
+            Some(Flaw::Flipped(at)) => Some(Flaw::Flipped(at % file.bytes.len().max(1))),
+            other => other,
+        };
+        true
+    }
+
+    /// What is wrong with the file, if there is one.
+    pub fn flaw(&self, name: FileName) -> Option<Option<Flaw>> {
+        self.lock().files.get(&name).map(|file| file.flaw)
+    }
+
+    pub fn has_flaws(&self) -> bool {
+        self.lock().files.values().any(|file| file.flaw.is_some())
+    }
+
     /// Cuts the power. What was not synced is kept, lost or torn, and so are names.
     pub fn crash(&self, rng: &mut impl Rng) {
         let Directory { files, removed, life, .. } = &mut *self.lock();
@@ -149,11 +179,13 @@ impl Directory {
     fn start(&mut self, op: DiskOp) -> Started {
         let (mut reply, mut owed) = (Ok(DiskReply::Done), Owed::Nothing);
         match op {
-            DiskOp::List => reply = Ok(DiskReply::Files(self.files.keys().copied().collect())),
+            DiskOp::List => {
+                let named = self.files.iter().filter(|(_, file)| file.flaw != Some(Flaw::Missing));
+                reply = Ok(DiskReply::Files(named.map(|(name, _)| *name).collect()));
+            }
             DiskOp::Read { file, offset, length } => {
-                let rest = self.files.get(&file).and_then(|it| it.bytes.get(offset as usize..));
-                let rest = rest.unwrap_or_default();
-                reply = Ok(DiskReply::Bytes(rest[..rest.len().min(length)].to_vec()));
+                let bytes = self.files.get(&file).map(|it| it.read(offset as usize, length));
+                reply = Ok(DiskReply::Bytes(bytes.unwrap_or_default()));
             }
             DiskOp::Append { file, offset: 0, .. } if self.files.contains_key(&file) => {
                 reply = Err(io::ErrorKind::AlreadyExists.into());
@@ -165,9 +197,10 @@ impl Directory {
             }
             DiskOp::Sync(files) => owed = Owed::Sync(files.names()),
             // This disk writes no zeros ahead, and puts off each repair until the next append.
-            DiskOp::Trim { .. } | DiskOp::Repair => {}
+            DiskOp::Trim { .. } | DiskOp::Repair | DiskOp::Check { .. } | DiskOp::StartAfresh => {}
             DiskOp::Remove(files) => {
-                self.removed.extend(files.iter().filter_map(|file| self.files.remove_entry(file)));
+                let removed = files.iter().filter_map(|file| self.files.remove_entry(file));
+                self.removed.extend(removed.map(|(name, it)| (name, File { flaw: None, ..it })));
                 self.syncs_since_removal = 0;
             }
         }
@@ -241,7 +274,20 @@ impl Directory {
 
 impl File {
     fn new(bytes: Arc<Vec<u8>>) -> Self {
-        Self { bytes, synced: 0, name_is_synced: false, lost: Vec::new() }
+        Self { bytes, synced: 0, name_is_synced: false, lost: Vec::new(), flaw: None }
+    }
+
+    fn read(&self, offset: usize, length: usize) -> Vec<u8> {
+        let rest = self.bytes.get(offset..).unwrap_or_default();
+        let mut bytes = rest[..rest.len().min(length)].to_vec();
+        match self.flaw {
+            Some(Flaw::Missing) => bytes.clear(),
+            Some(Flaw::Flipped(at)) => {
+                bytes.get_mut(at.wrapping_sub(offset)).into_iter().for_each(|byte| *byte ^= 1);
+            }
+            None => {}
+        }
+        bytes
     }
 
     fn tear(&mut self, rng: &mut impl Rng) {

@@ -20,6 +20,8 @@ pub enum ProgramFault {
     FillDisk,
     /// Fails some syncs for a while, and then cuts the power, which empties the cache.
     FailSyncs,
+    /// Damages a file that its next boot needs.
+    Damage,
     WarpClock,
     /// Gives it a standby.
     StandBy,
@@ -32,9 +34,7 @@ impl World {
         match fault {
             ProgramFault::Kill => self.amid_a_write(id, move |world| world.kill_program(id)),
             ProgramFault::LosePower => self.amid_a_write(id, move |world| world.cut_power(id)),
-            ProgramFault::Close => {
-                self.amid_a_write(id, move |world| world.drive(id, |core| _ = core.close()))
-            }
+            ProgramFault::Close => self.amid_a_write(id, move |world| world.close_program(id)),
             ProgramFault::Pause => self.amid_a_write(id, move |world| {
                 world.pause_program(id);
                 world.at(until, move |world| world.resume_program(id));
@@ -58,6 +58,8 @@ impl World {
                 let later = until + self.rng.up_to(ms(300));
                 self.at(later.min(self.calm_at), move |world| world.cut_power(id));
             }
+            ProgramFault::Damage if self.rng.chance(0.5) => self.damage_a_file(id),
+            ProgramFault::Damage => self.amid_a_write(id, move |world| world.damage_a_file(id)),
             ProgramFault::StandBy => self.launch_standby(volume),
             ProgramFault::WarpClock => self.programs[id].tick = ms(self.rng.one_of(&[2, 20, 700])),
         }

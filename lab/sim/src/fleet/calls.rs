@@ -114,6 +114,11 @@ impl World {
             match self.instance(id).outcome(&waiting.ticket) {
                 Some(result) => {
                     self.programs[id].acks += u64::from(result.is_ok());
+                    if let (Ok(_), &Op::Write { seq, .. }) =
+                        (&result, &self.history[waiting.line].op)
+                    {
+                        self.audit_ack_after_damage(id, seq);
+                    }
                     self.end(waiting.line, result);
                 }
                 None => self.programs[id].waiting.push(waiting),
@@ -121,6 +126,9 @@ impl World {
         }
         if let Some(error) = self.instance(id).ended().cloned() {
             self.judge_end(id, &error);
+            if error == Error::Closed {
+                self.audit_close_after_damage(id);
+            }
             self.programs[id].ended = Some(error);
             self.kill_program(id);
         }

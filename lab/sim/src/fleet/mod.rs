@@ -1,6 +1,7 @@
 //! The programs' side of the world: volumes, launches of the real SDK core, and their hosts.
 
 mod calls;
+mod damage;
 mod host;
 mod network;
 mod program;

@@ -1,6 +1,7 @@
 //! One launch of a program: the driver of a real SDK instance, and of its disk.
 
 use super::calls::Waiting;
+use super::damage::DamageWatch;
 use crate::hard::Hard;
 use crate::keys;
 use crate::world::{Event, World, log};
@@ -40,6 +41,7 @@ pub struct Program {
     pub handshake_with: Option<CellId>,
     pub claimed_in: Option<usize>,
     pub appending: usize,
+    pub damage: DamageWatch,
     pub tick: Duration,
     /// What has piled up since it was paused.
     pub held: Option<Vec<Event>>,
@@ -87,7 +89,7 @@ impl World {
         // Whoever has a revoked machine's secrets goes on trying them.
         let is_thief = !of.revoked_machines.is_empty() && !self.is_calm() && self.rng.chance(0.4);
         let machine = if is_thief { self.rng.one_of(&of.revoked_machines) } else { of.machine };
-        let has_true_disk = disk == of.true_disk;
+        let has_true_disk = disk == of.true_disk && !of.disks[disk].has_flaws();
         if of.disks[disk].has_lost_writes() {
             self.reach(Hard::BootAfterFailedSync);
         }
@@ -112,6 +114,7 @@ impl World {
             handshake_with: None,
             claimed_in: None,
             appending: 0,
+            damage: DamageWatch::default(),
             tick: TICK,
             held: None,
             stonewalled_until: Duration::ZERO,
@@ -199,6 +202,7 @@ impl World {
     /// Its calls never return, and what it wrote is never synced.
     pub fn kill_program(&mut self, id: ProgramId) {
         log!(self, "program {id} ends");
+        self.mend_damage(id);
         self.programs[id].core = None;
         self.programs[id].held = None;
         let (agent, now) = (self.volumes[self.programs[id].volume].agent, self.instant());
@@ -219,7 +223,7 @@ impl World {
         self.disk(id).crash(&mut self.rng.0);
     }
 
-    fn disk(&self, id: ProgramId) -> ModelDisk {
+    pub(super) fn disk(&self, id: ProgramId) -> ModelDisk {
         self.volumes[self.programs[id].volume].disks[self.programs[id].disk].clone()
     }
 
@@ -239,8 +243,16 @@ impl World {
         self.reached
             .extend((appended == Some(FileKind::Checkpoint)).then_some(Hard::VolumeCheckpoint));
         let (disk, appends) = (self.disk(id), usize::from(appended.is_some()));
+        let is_damaged = self.finds_damage(id, &op);
+        // An append can find damage before its write, or after its sync.
+        if is_damaged && (appended.is_none() || self.rng.chance(0.5)) {
+            return self.report_damage(id, lane);
+        }
         let started = disk.start(op);
         if is_full && appended.is_some() {
+            if self.instance(id).is_healing() {
+                self.reach(Hard::HealingLackedRoom);
+            }
             return self.drive(id, move |core| {
                 core.disk_done(lane, Err(io::ErrorKind::StorageFull.into()))
             });
@@ -259,8 +271,10 @@ impl World {
                 Some(how) => disk.fail(started, how),
                 None => world.programs[id].is_alive().then(|| disk.finish(started)).flatten(),
             };
-            if let Some(result) = result {
-                world.drive(id, move |core| core.disk_done(lane, result));
+            match result {
+                Some(Ok(_)) if is_damaged => world.report_damage(id, lane),
+                Some(result) => world.drive(id, move |core| core.disk_done(lane, result)),
+                None => {}
             }
         });
     }

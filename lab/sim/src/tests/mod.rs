@@ -5,6 +5,7 @@
 mod bad_disks;
 #[cfg(debug_assertions)]
 mod excuses;
+mod healing;
 #[cfg(debug_assertions)]
 mod parking;
 #[cfg(debug_assertions)]

@@ -1,0 +1,95 @@
+//! An owner whose files are damaged writes them afresh, since its memory has the whole state.
+//!
+//! Files vanish when a successor cleans up, too, so it first asks the mesh whether it is the owner. It
+//! then writes a checkpoint that rests on no older file, and a new log, and advances to that. What the head
+//! rests on stays until then, in case the damage was harmless. No write is acked before those files are gone.
+
+use super::backoff::Backoff;
+use super::bare::BareInstance;
+use super::log::Log;
+use crate::store::Store;
+use tallyguard_protocol::planted::Bug;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum HealingStage {
+    /// Until the disk is idle, every advance is acked, and the mesh has answered this request.
+    Confirming(u64),
+    /// Removing the files that no head can need, whose room is wanted.
+    Clearing,
+    /// After an attempt that has failed.
+    Resting,
+    /// From the snapshot until the files that it replaces are gone.
+    Writing,
+}
+
+pub(super) struct Healing {
+    stage: HealingStage,
+    /// An attempt has begun since the last rest.
+    has_tried: bool,
+    backoff: Backoff,
+    /// An attempt has found the disk full. New writes are refused, since reads would wait behind them.
+    pub lacks_room: bool,
+    /// That of the last attempt's record. No later write may take it.
+    pub counter: u64,
+}
+
+impl Healing {
+    pub fn begin(bare: &mut BareInstance) -> Self {
+        let stage = HealingStage::Confirming(bare.ask_who_owns());
+        Self { stage, has_tried: false, backoff: Backoff::default(), lacks_room: false, counter: 0 }
+    }
+
+    /// The disk has found more damage, or else no room.
+    pub fn set_back(&mut self, is_full: bool, bare: &mut BareInstance) {
+        match self.stage {
+            HealingStage::Writing => {
+                self.lacks_room |= is_full;
+                self.stage = HealingStage::Confirming(bare.ask_who_owns());
+            }
+            HealingStage::Clearing => self.stage = HealingStage::Resting,
+            HealingStage::Confirming(_) | HealingStage::Resting => {}
+        }
+    }
+
+    /// Whether what the disk still has under way was meant for the damaged files.
+    pub fn is_confirming(&self) -> bool {
+        matches!(self.stage, HealingStage::Confirming(_))
+    }
+
+    pub fn tick(&mut self, bare: &mut BareInstance) {
+        if self.stage == HealingStage::Resting && self.backoff.tick(false, 0) {
+            (self.stage, self.has_tried) = (HealingStage::Confirming(bare.ask_who_owns()), false);
+        }
+    }
+
+    /// Starts what can be started. Returns whether the volume has healed.
+    pub fn drive(&mut self, log: &mut Log, store: &Store, bare: &mut BareInstance) -> bool {
+        let BareInstance { ownership, outputs, .. } = bare;
+        if let HealingStage::Confirming(serial) = self.stage
+            && log.disk_is_idle()
+            && (ownership.is_confirmed_at_rest(serial) || Bug::HealsUnconfirmed.is_planted())
+        {
+            if !Bug::HealingAcksEarly.is_planted() {
+                ownership.held_after.get_or_insert(ownership.acked());
+            }
+            log.give_up_files(ownership.acked(), outputs);
+            self.stage = HealingStage::Clearing;
+        }
+        if self.stage == HealingStage::Clearing && log.disk_is_idle() && !log.remove_dead(outputs) {
+            if std::mem::replace(&mut self.has_tried, true) {
+                self.stage = HealingStage::Resting;
+                return false;
+            }
+            // A write that waits can lend its counter, but one advance covers no more than a window.
+            self.counter = ownership.taken.clamp(ownership.acked() + 1, ownership.window_end());
+            log.start_afresh(self.counter, ownership.taken, store);
+            ownership.note_sealed(ownership.taken);
+            self.stage = HealingStage::Writing;
+        }
+        if self.stage == HealingStage::Writing {
+            log.drive(ownership, store, outputs);
+            return !log.is_starting_afresh();
+        }
+        false
+    }
+}

@@ -1,0 +1,46 @@
+//! Tells the host's log of a healing: why it began, that it lacks room, and that it has ended.
+
+use super::host_log::{tell_host, tell_host_before_exit};
+use std::io;
+
+#[derive(Default)]
+pub(super) struct DamageReport {
+    /// It is told only once the instance knows that it is the owner, and so that no successor did it.
+    untold: Option<io::Error>,
+    is_healing: bool,
+    lacks_room: bool,
+}
+
+impl DamageReport {
+    pub fn note_damage(&mut self, damage: io::Error) {
+        self.untold.get_or_insert(damage);
+    }
+
+    pub fn note_attempt(&mut self) {
+        self.is_healing = true;
+        if let Some(damage) = self.untold.take() {
+            tell_host(format_args!(
+                "warning: the volume is damaged: {damage}. It is healing from memory, and may be \
+                 lost if this program ends first"
+            ));
+        }
+    }
+
+    pub fn is_healing(&self) -> bool {
+        self.is_healing
+    }
+
+    pub fn note_full_disk(&mut self) {
+        if self.is_healing && !std::mem::replace(&mut self.lacks_room, true) {
+            tell_host(
+                "warning: the volume has no room to heal. Keep this program running, and make room \
+                 on its disk for another copy of its data",
+            );
+        }
+    }
+
+    pub fn note_end(&mut self) {
+        (self.is_healing, self.lacks_room) = (false, false);
+        tell_host_before_exit("the volume has healed");
+    }
+}
