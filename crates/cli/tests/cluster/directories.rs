@@ -41,11 +41,10 @@ fn a_volume_in_anothers_directory_is_never_acked_and_removes_nothing() {
 #[test]
 fn a_program_whose_directory_is_deleted_moved_or_replaced_stops_and_says_why() {
     let mesh = Dev::start(&["--nodes", "3"]);
-    let mishaps: [fn(&Path, &Path); 4] = [
+    let mishaps: [fn(&Path, &Path); 3] = [
         |disk, _| fs::remove_dir_all(disk).unwrap(),
         |disk, _| fs::rename(disk, disk.with_extension("moved")).unwrap(),
         |disk, backup| fs::remove_dir_all(disk).map(|()| _ = copy_files(backup, disk)).unwrap(),
-        |disk, _| lengths(disk).into_keys().for_each(|file| fs::remove_file(file).unwrap()),
     ];
     for (case, mishap) in mishaps.into_iter().enumerate() {
         let volume = case.to_string();

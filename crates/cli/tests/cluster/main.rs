@@ -15,6 +15,7 @@ mod flags;
 mod full_disks;
 mod further_files;
 mod growth;
+mod healing;
 mod host_moves;
 mod https;
 mod keys;

@@ -346,6 +346,9 @@ impl Claimant {
     fn start_again(&mut self, refusal: Option<Error>) -> Result<(), Error> {
         self.refusal = refusal;
         if let Some(standby) = self.standby.as_mut().filter(|it| !it.may_take(&self.head)) {
+            // The disk has lost a head that it had. That head's owner may yet heal it.
+            let may_heal = standby.follows == Some(self.head) && self.head.owner.is_some();
+            self.refusal.take_if(|it| may_heal && it.code() != Code::MeshBehind);
             let ticks = standby.next_rest(self.new_bytes > CAUGHT_UP_BYTES);
             self.stage = ClaimStage::Resting { ticks };
             return Ok(());

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use tallyguard_protocol::record::WINDOW;
 use tallyguard_sdk::instance::Purpose;
+use tallyguard_sdk::testbed::Files;
 use tallyguard_sdk::{Code, DiskOp, DiskReply, DiskResult, Error, FileName, Stall, StandbyState};
 
 /// Answers the program's next disk operation that `is_wanted`, without carrying it out.
@@ -231,21 +232,30 @@ fn healings_that_are_each_damaged_in_turn_pile_up_no_files() {
 }
 
 #[test]
-fn a_standby_follows_its_owner_through_a_healing() {
-    let mut rig = Rig::new(0);
-    let owner = rig.boot(0).unwrap();
-    rig.put(owner, "a", "1").unwrap();
-    let (epoch, standby) = (rig.head().epoch, rig.launch(0, Purpose::Standby));
-    rig.settle();
-    assert!(matches!(rig.instance(standby).standby_state(), StandbyState::Following { .. }));
-    rig.disks[0].visible.0.values_mut().for_each(|bytes| bytes[110] ^= 1);
-    find_damage(&mut rig, owner);
-    let write = rig.start_put(owner, "b", "2");
-    while rig.instance(owner).outcome(&write).is_none() {
-        rig.instance(standby).tick();
-        rig.step();
+fn a_standby_outlasts_damage_until_its_owner_has_healed() {
+    let damages: [fn(&mut Files); 4] = [
+        |files| files.0.clear(),
+        |files| files.0.values_mut().for_each(|bytes| _ = bytes.pop()),
+        |files| files.0.values_mut().for_each(|bytes| bytes[60] ^= 1),
+        |files| files.0.values_mut().for_each(|bytes| bytes[110] ^= 1),
+    ];
+    for seed in 0..40 {
+        let mut rig = Rig::new(seed);
+        let owner = rig.boot(0).unwrap();
+        rig.put(owner, "a", "1").unwrap();
+        let (epoch, standby) = (rig.head().epoch, rig.launch(0, Purpose::Standby));
+        rig.settle();
+        assert!(matches!(rig.instance(standby).standby_state(), StandbyState::Following { .. }));
+        damages[seed as usize % 4](&mut rig.disks[0].visible);
+        (0..1000).for_each(|_| _ = rig.step_or_tick());
+        find_damage(&mut rig, owner);
+        let write = rig.start_put(owner, "b", "2");
+        while rig.instance(owner).outcome(&write).is_none() {
+            rig.instance(standby).tick();
+            rig.step();
+        }
+        rig.instance(standby).promote(epoch);
+        rig.finish_boot(standby).unwrap();
+        assert_eq!(rig.content(standby), Ok(content(&[("a", "1"), ("b", "2")])));
     }
-    rig.instance(standby).promote(epoch);
-    rig.finish_boot(standby).unwrap();
-    assert_eq!(rig.content(standby), Ok(content(&[("a", "1"), ("b", "2")])));
 }
