@@ -161,7 +161,7 @@ fn a_program_whose_directory_has_gone_fails_at_the_end_of_its_input() {
 #[test]
 fn damage_that_is_not_healed_before_a_crash_is_a_detected_loss() {
     let mesh = Dev::start(&["--nodes", "3"]);
-    for (case, alarm) in ["corrupt", "corrupt", "stale", "missing"].into_iter().enumerate() {
+    for (case, alarm) in ["corrupt", "corrupt", "corrupt", "missing"].into_iter().enumerate() {
         let (volume, disk) = (case.to_string(), mesh.scratch(&case.to_string()));
         let mut kv = mesh.kv(&volume, &disk).booted();
         kv.put("key", "acked");

@@ -41,6 +41,9 @@ impl World {
         }
         let others = self.programs.iter_mut().filter(|other| other.volume == volume);
         others.for_each(|other| other.has_true_disk = false);
+        if self.rng.chance(0.1) {
+            self.close_program(id);
+        }
         // Its minute is up.
         let delay = self.rng.up_to(ms(300));
         self.after(delay, move |world| world.drive(id, Instance::check_files));

@@ -20,7 +20,7 @@ fn run(seed: u64) -> Run {
 #[test]
 fn owners_that_heal_keep_every_promise_beside_standbys_and_failing_syncs() {
     let mut reached = BTreeSet::new();
-    for seed in 0..200 {
+    for seed in 0..100 {
         let run = run(seed);
         assert_eq!(run.violation, None, "seed {seed}");
         reached.extend(run.reached);

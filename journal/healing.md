@@ -1,0 +1,43 @@
+# Healing a volume from memory
+
+**The problem.** Release 0.6 promised to ack nothing after damage to a running owner's files. It ended the owner, which did not save the volume: the
+only sound copy of a key-value state was in the memory that it wiped. [Keeping that promise](damage-under-an-owner.md) took fanotify, or a read of the whole
+log at each append (87 to 110 ms at 256 MiB), and X442 still broke it.
+
+**The choice.** The owner writes its state afresh. Finding damage late then costs nothing unless the owner ends first, so the cheap checks are enough.
+[The format](../crates/sdk/src/format/volume-format.md#healing) has the steps. A healing reuses the checkpoint of writes that go into no log, so no format changed.
+
+## What the first design lacked
+
+The design was "confirm, hold back acks, checkpoint, new log, advance". Reading the code round each step added these.
+
+| Found | Rule |
+|---|---|
+| A boot refuses a file whose header is damaged, even if no head needs it. A program that was killed just after its ack would not boot. | Callers hear of the ack only once the old files are removed and the directory is synced. |
+| If each attempt took a counter, a full disk would use up the window of 16,384 in nine hours. Reads would also wait for that counter. | Attempts share a counter, which is taken only at the advance. |
+| A file's salt comes from its name, so a second attempt would have repeated GCM nonces. | Each attempt renews the salts. |
+| With over 16,384 writes waiting, no one advance reaches the state in memory. | The checkpoint takes the window's last counter, and empty records follow. A crash between them shows writes that were in doubt, which is allowed. |
+| While writes wait, an owner sends no new request, so the confirmation never came. | A healing's question always goes out. |
+| A standby raised its alarm within two looks, up to a minute before an idle owner's check. | It waits while the head is one that it has verified and that has an owner. |
+| `close` timed out, and its caller then exited with the only copy. | A close that has found damage does not time out. |
+| Cheap checks each minute would never find damage that the last append hid. | That check also rereads a log that has grown. |
+
+## Options that were not taken
+
+| Option | Why not |
+|---|---|
+| Remove the damaged files first, for their room | The damage may be harmless: a copy with the same bytes, or a file that a checkpoint was replacing. The simulator catches it as a planted bug. |
+| With no room, serve reads although a write waits | The table shows that write. A later success promises that it was acked, so it cannot be undone, and to ack it would be a known lie. New writes are refused instead, so that none comes to wait. |
+| Reread every file each minute | A host with a thousand idle volumes would read them all from its disk, for ever. |
+| Let a boot pass over an old file with a damaged header | It cannot be told from another volume's file. The window is the few milliseconds between the advance and the removal, and the error names the file. |
+| Tick idle volumes | Ten wake-ups a second for each. The link's thread already has a timer, and calls once a minute. |
+| Record a healing in the cell's events | It needs a new kind of request and a new level. The program's standard error names the file, which the cell could not. |
+| Have a promoted standby heal from its own memory | It would claim before any disk held the state. It is refused, as a cold boot is. |
+
+A healing removes the old files by name. If somebody has moved another volume's file over one of them, that goes too.
+
+## How it is checked
+
+One seed in eight of the simulator hides files, or flips their bytes, under running programs. If a program ends before it has healed, its host undoes the
+damage, and the volume must boot as ever. So no excuse for a lost volume was needed. Four planted bugs are caught: a healing with no confirmation, one that
+removes the old files first, an ack before they are gone, and a close that reads nothing.
