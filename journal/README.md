@@ -21,6 +21,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [How a failed transaction of savepoints ends](failed-savepoints.md) | Which `RELEASE` is the last, if a program may repeat one? |
 | | [One gate above SQLite](sql-engine.md) | How can no SQL call report an unsaved write, whatever the program does? |
 | | [Databases from another SQLite](other-sqlite-versions.md) | How is an index mended that no transaction could rebuild, and what else differs between versions? |
+| | [Setting another SQLite's indexes aside](setting-indexes-aside.md) | How is every statement kept off an unchecked index, and how is one rebuilt that no transaction could overwrite? |
 | | [SQLite on a volume](sealed-sqlite.md) | How does a database lie in a volume, and what makes a bulk load fast? |
 | | [Refusing a SQLite call](refusing-sqlite.md) | How is every call confirmed, and what does a failure leave of a transaction? |
 | | [Many SQLite connections](sqlite-connections.md) | How do their commits share syncs, with nothing shown before its ack? |

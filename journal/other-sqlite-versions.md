@@ -1,5 +1,7 @@
 # Databases from another SQLite
 
+Release 0.7 replaced the mending that this page describes: see [setting indexes aside](setting-indexes-aside.md). The stamp, the digits and the images are as below.
+
 ## The problem
 
 Up to release 0.4, C and Python used the system's SQLite, which is 3.40 on Debian 12. [The engine](sql-engine.md) has 3.55. The file's format is the same, but an index

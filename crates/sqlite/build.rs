@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 /// Changes to SQLite's source: a text, how often it occurs, and what takes its place.
-const CHANGES: [(&str, usize, &str); 20] = [
+const CHANGES: [(&str, usize, &str); 16] = [
     // A copy of a value forgets its connection, and so how many digits that gives a real number.
     // FTS5 would then delete other words than it had inserted, in a database that keeps 15 digits.
     (
@@ -24,36 +24,20 @@ const CHANGES: [(&str, usize, &str); 20] = [
         "  rc = fts5NewTransaction(pTab);\n  \
          if( rc==SQLITE_OK ) rc = sqlite3Fts5StorageIntegrity(pTab->pStorage, 0);\n",
     ),
-    // The four places where a query relies on an index. SQLite's own flag covers only the first, and is
-    // lost whenever it reads the schema again.
-    ("if( pProbe->bNoQuery )", 1, "if( pProbe->bNoQuery || IS_AVOIDED(pWInfo->pParse, pProbe) )"),
+    // Marks the indexes that are set aside, wherever the schema is read. See indexes.c.
     (
-        "|| pIdx->nKeyCol>ArraySize(pLoop->aLTermSpace)",
-        1,
-        "|| pIdx->nKeyCol>ArraySize(pLoop->aLTermSpace) || IS_AVOIDED(pWInfo->pParse, pIdx)",
-    ),
-    ("if( pIdx->nColumn<nExpr )", 1, "if( pIdx->nColumn<nExpr || IS_AVOIDED(pParse, pIdx) )"),
-    (
-        "if( !IsUniqueIndex(pIdx) ) continue;\n    if( pIdx->pPartIdxWhere )",
-        1,
-        "if( !IsUniqueIndex(pIdx) || IS_AVOIDED(pParse, pIdx) || pIdx->pPartIdxWhere )",
-    ),
-    // An entry that cannot be NULL is deleted by its key alone. A mended index may have two of those.
-    ("pIndex->bHasVCol = 1;", 1, "pIndex->bHasVCol = 1; pIndex->uniqNotNull = 0;"),
-    // A column's `UNIQUE` makes its index before the rest of the column has been read.
-    (
-        "  estimateTableWidth(p);\n  for(pIdx=p->pIndex; pIdx; pIdx=pIdx->pNext){\n",
-        1,
-        "  estimateTableWidth(p);\n  for(pIdx=p->pIndex; pIdx; pIdx=pIdx->pNext){\n    \
-         for(int k=0; k<pIdx->nKeyCol; k++) if( pIdx->aiColumn[k]>=0 \
-         && (p->aCol[pIdx->aiColumn[k]].colFlags & COLFLAG_VIRTUAL) )\
-         { pIdx->bHasVCol = 1; pIdx->uniqNotNull = 0; }\n",
+        "sqlite3_exec(db, zSql, sqlite3InitCallback, &initData, 0)",
+        2,
+        "mark_indexes(db, sqlite3_exec(db, zSql, sqlite3InitCallback, &initData, 0))",
     ),
     (
-        "pIndex->pPartIdxWhere = pPIWhere;",
+        "    case TK_RAISE: {\n      assert(",
         1,
-        "pIndex->pPartIdxWhere = pPIWhere; pIndex->uniqNotNull = 0;",
+        "    case TK_RAISE: {\n      \
+         if( is_mark(pExpr) ) return compile_mark(pParse, pExpr, target);\n      assert(",
     ),
+    // `PRAGMA index_list` describes the file's schema, which has no marks.
+    ("           pIdx->pPartIdxWhere!=0);", 1, "           own_condition(pIdx)!=0);"),
     // A free page that is used again gets no journal, so a rollback would leave its rows on it.
     (
         "noContent = !btreeGetHasContent(pBt, *pPgno)",
@@ -113,6 +97,7 @@ fn main() -> std::io::Result<()> {
         source.lines().find_map(|line| line.strip_prefix("#define SQLITE_VERSION_NUMBER "));
     println!("cargo:rustc-env=SQLITE_VERSION_NUMBER={}", version.expect("it has a version"));
     println!("cargo:rerun-if-changed=src/raw/sqlite.c");
+    println!("cargo:rerun-if-changed=src/raw/indexes.c");
     cc::Build::new().file("src/raw/sqlite.c").include(to).flag("-w").compile("tallyguard_sql");
     Ok(())
 }

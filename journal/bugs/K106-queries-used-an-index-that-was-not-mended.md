@@ -17,3 +17,5 @@ Found by: a second reading of the SQL engine.
 **Tests.** `no_query_uses_an_index_that_could_not_be_checked` in `crates/sqlite/tests/sealed/other_versions.rs`, and `nor_a_unique_one_in_which_two_rows_now_have_the_same_key` in `crates/sqlite/tests/sealed/other_versions.rs`.
 
 **What its tester tried.** A search now finds both rows that share a key. But the fix makes new readers wait for the write lock (X112). `DISTINCT`, and a connection that lacks the index's function, still answer wrongly (X114). A database that 0.5 has mended is not checked again (X115).
+
+**Since 0.7.** [Setting indexes aside](../setting-indexes-aside.md) replaces this fix, and names the tests that replace these.

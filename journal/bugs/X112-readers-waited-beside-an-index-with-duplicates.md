@@ -15,3 +15,5 @@ Found by: the tester of the fixes of SQL.
 **Tests.** `a_later_launch_avoids_that_one_too_and_needs_no_lock_for_it` in `crates/sqlite/tests/sealed/other_versions.rs`.
 
 **What its tester tried.** The first script passes. The look for duplicates without a lock races with another connection's mending (X162), and an index whose function keeps failing still locks readers out (X164).
+
+**Since 0.7.** [Setting indexes aside](../setting-indexes-aside.md) replaces this fix, and names the tests that replace these.

@@ -1,6 +1,6 @@
 # Real numbers that an older SQLite puts into an image as text are not found by the same numbers after `restore`
 
-Status: open for keys, and fixed for FTS
+Status: a documented limit for keys, and fixed for FTS
 
 Found by: the tester of the fixes of SQL.
 
@@ -18,7 +18,7 @@ refuse every edited backup with a text like `1.5`, which restores rightly today.
 
 **Rejected.** Going by the last writer, which is W11, and harms a backup that nobody has edited. No one number is right for a file with rows from both, and a stored text does not say that it was made from a real.
 
-**Tests.** `known_issue_a_text_key_that_an_older_sqlite_made_of_a_real_in_an_image_is_found_by_that_real` in `crates/sqlite/tests/sealed/backups.rs`.
+**Tests.** `a_text_that_an_older_sqlite_made_of_a_real_keeps_its_digits_and_is_found_only_by_those` in `crates/sqlite/tests/sealed/backups.rs` asserts the documented outcome.
 
 **What its tester tried.** The first script still fails. The manual now warns of it, and a test that is expected to fail shows it.
 

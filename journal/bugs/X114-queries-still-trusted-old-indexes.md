@@ -15,3 +15,5 @@ Found by: the tester of the fixes of SQL.
 **Tests.** `a_later_launch_avoids_that_one_too_and_needs_no_lock_for_it` in `crates/sqlite/tests/sealed/other_versions.rs`, and `a_connection_that_lacks_an_old_indexs_function_does_not_search_by_its_other_terms` in `crates/sqlite/tests/sealed/other_versions.rs`.
 
 **What its tester tried.** Both first scripts pass. But deleting one of two duplicates corrupts the index, which is then trusted (X160), renaming a table brings back its avoided index (X163), and the review of a mended database switches `defer_foreign_keys` off (X165).
+
+**Since 0.7.** [Setting indexes aside](../setting-indexes-aside.md) replaces this fix, and names the tests that replace these.

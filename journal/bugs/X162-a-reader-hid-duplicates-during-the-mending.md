@@ -13,3 +13,5 @@ Found by: the second tester of the fixes of SQL.
 **Cost.** None.
 
 **Tests.** `a_reader_that_connects_during_the_mending_does_not_hide_its_duplicates` in `crates/sqlite/tests/sealed/other_versions.rs`.
+
+**Since 0.7.** [Setting indexes aside](../setting-indexes-aside.md) replaces this fix, and names the tests that replace these.

@@ -13,3 +13,5 @@ Found by: the second tester of the fixes of SQL.
 **Cost.** Sound ones of that kind are scanned round too, meanwhile.
 
 **Tests.** `an_index_with_duplicates_outlasts_a_rename_and_the_deletion_of_either_row` in `crates/sqlite/tests/sealed/other_versions.rs`.
+
+**Since 0.7.** [Setting indexes aside](../setting-indexes-aside.md) replaces this fix, and names the tests that replace these.

@@ -13,3 +13,5 @@ Found by: the second tester of the fixes of SQL.
 **Cost.** If the function now works, the table is read twice more.
 
 **Test.** `a_reader_waits_for_no_writer_beside_an_index_whose_function_keeps_failing`, in `crates/sqlite/tests/sealed/other_versions.rs`.
+
+**Since 0.7.** [Setting indexes aside](../setting-indexes-aside.md) replaces this fix, and names the tests that replace these.

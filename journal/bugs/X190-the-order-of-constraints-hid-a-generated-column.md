@@ -15,3 +15,5 @@ Found by: the third tester of SQL's fixes. It was the rest of X160 and X163.
 **Cost.** None.
 
 **What its tester tried.** Its script, which passes.
+
+**Since 0.7.** [Setting indexes aside](../setting-indexes-aside.md) replaces this fix, and names the tests that replace these.

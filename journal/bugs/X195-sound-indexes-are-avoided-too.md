@@ -18,3 +18,5 @@ that kind are avoided, until the connection's next statement outside a transacti
 **Test.** `a_sound_unique_column_is_searched_beside_an_index_that_is_avoided` and `so_is_one_beside_another_such_column_that_has_duplicates`, in `crates/sqlite/tests/sealed/other_versions.rs`.
 
 **What its tester tried.** Its script passes. Nothing else was tried.
+
+**Since 0.7.** [Setting indexes aside](../setting-indexes-aside.md) replaces this fix, and names the tests that replace these.

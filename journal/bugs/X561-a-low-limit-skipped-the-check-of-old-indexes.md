@@ -17,3 +17,5 @@ That also finds `USING FTS5` under `PRAGMA case_sensitive_like`.
 Where a table's name hides one of SQLite's `pragma_` tables, the indexes stay unmended, so a `UNIQUE` one can still take a duplicate.
 
 **What its tester tried.** Its first case, on real processes, which now passes. Probes of the six fixes to SQL found X590 to X593.
+
+**Since 0.7.** [Setting indexes aside](../setting-indexes-aside.md) replaces this fix, and names the tests that replace these.

@@ -282,6 +282,36 @@ static void blobs(void) {
     CHECK(bytes.data == NULL && number(db, "SELECT CAST(v AS TEXT) = 'abXYef' FROM t") == 1);
 }
 
+static void as_it_is(sqlite3_context *call, int count, sqlite3_value **arguments) {
+    sqlite3_result_value(call, arguments[count - 1]);
+}
+
+/* The program's own SQLite computes upper() differently, and so keeps two rows apart that now clash. */
+static void foreign_indexes(void) {
+    sqlite3 *own;
+    sqlite3_int64 size;
+    tg_bytes image;
+    CHECK(!sqlite3_open(":memory:", &own));
+    CHECK(!sqlite3_create_function(own, "upper", 1, SQLITE_UTF8 | SQLITE_DETERMINISTIC, NULL, as_it_is, NULL, NULL));
+    CHECK(!sqlite3_exec(own,
+                        "CREATE TABLE t (v); CREATE INDEX i ON t (upper(v)); INSERT INTO t VALUES ('a'), ('A');"
+                        "CREATE TABLE u (v); CREATE UNIQUE INDEX j ON u (upper(v)); INSERT INTO u SELECT v FROM t",
+                        NULL, NULL, NULL));
+    unsigned char *plain = sqlite3_serialize(own, "main", &size, 0);
+    OK(tg_sql_restore(db, plain, size, &error));
+    for (int is_backup = 0; is_backup < 2; is_backup++) {
+        CHECK(number(other, "SELECT count(*) FROM t INDEXED BY i WHERE upper(v) = 'A'") == 2);
+        CHECK(number(other, "SELECT count(*) FROM u WHERE upper(v) = 'A'") == 2);
+        FAILS(TG_SQL_ERROR, run(db, "INSERT INTO u VALUES ('b')"));
+        CHECK(strstr(error.message, "index j") && !error.fatal);
+        OK(tg_sql_serialize(db, NULL, &image, &error));
+        OK(tg_sql_restore(db, image.data, image.length, &error));
+    }
+    OK(tg_sql_script(db, "BEGIN; DROP INDEX j; DELETE FROM u WHERE v = 'a'; CREATE UNIQUE INDEX j ON u (upper(v)); COMMIT", &error));
+    OK(run(other, "INSERT INTO u VALUES ('b')"));
+    CHECK(number(other, "SELECT integrity_check = 'ok' FROM pragma_integrity_check"));
+}
+
 /* An image goes from the program's own SQLite to a sealed database, and back. */
 static void images(void) {
     sqlite3 *own;
@@ -392,6 +422,7 @@ int main(int argc, char **argv) {
     RUN_IF_NAMED(functions);
     RUN_IF_NAMED(blobs);
     RUN_IF_NAMED(images);
+    RUN_IF_NAMED(foreign_indexes);
     RUN_IF_NAMED(interrupts);
     RUN_IF_NAMED(kept_statements);
     return 1;

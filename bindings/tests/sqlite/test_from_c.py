@@ -63,6 +63,7 @@ def faults(mesh: Mesh) -> Path:
         "functions",
         "blobs",
         "images",
+        "foreign_indexes",
         "interrupts",
         "kept_statements",
     ],

@@ -6,7 +6,7 @@ use crate::code;
 use crate::nesting::{Nesting, Outlook};
 use crate::queue::GrantedTurn;
 use crate::raw::{Database, KeptStatement, RawStatement};
-use crate::review::review;
+use crate::review::IndexReview;
 use crate::text::{self, StatementKind};
 use crate::whole::whole_or_not_at_all;
 use crate::{ConnectionOptions, Error, Output, Result, SqlErrorKind, ValueRef};
@@ -20,7 +20,9 @@ pub struct SqlSession {
     options: ConnectionOptions,
     prepared: foldhash::HashMap<Box<str>, KeptStatement>,
     transaction: TransactionState,
-    review: ReviewState,
+    review: IndexReview,
+    /// The next step can run before the review has checked anything.
+    pub needs_no_index: bool,
     /// The closure in progress, by its number, which has the connection's turn.
     pub closure: Option<(u64, GrantedTurn)>,
     pub trace: Trace,
@@ -41,18 +43,6 @@ struct TransactionState {
     staged_error: Option<Error>,
     /// Why it was rolled back, once the program has been told.
     failure: Option<Error>,
-}
-
-/// Where this connection is with the [`review`] of the database.
-#[derive(Default)]
-struct ReviewState {
-    /// A function has been defined since.
-    is_outdated: bool,
-    /// It lacked a function for some index.
-    is_incomplete: bool,
-    /// The statement at hand needs none. So settings and functions can come first, and an index that
-    /// there is no room to mend can be dropped.
-    is_put_off: bool,
 }
 
 /// What the call in progress has done so far.
@@ -80,6 +70,7 @@ impl SqlSession {
             prepared,
             transaction,
             review,
+            needs_no_index: false,
             closure: None,
             trace,
             failed_commit: None,
@@ -120,8 +111,10 @@ impl SqlSession {
         match kind {
             StatementKind::Empty => Ok(()),
             _ => {
-                self.review.is_put_off = *kind == StatementKind::Other && text::needs_no_index(sql);
-                self.step(kind, |session| session.run(kind, sql, parameters, output))
+                self.needs_no_index = *kind == StatementKind::Other && text::needs_no_index(sql);
+                self.step(kind, |session| {
+                    session.with_second_review(|it| it.run(kind, sql, parameters, output))
+                })
             }
         }
     }
@@ -129,8 +122,10 @@ impl SqlSession {
     /// Fails as [`Self::execute`] would before it ran the statement.
     pub fn check(&mut self, kind: &StatementKind, sql: &str) -> Result<()> {
         let has_text = *kind != StatementKind::Empty;
-        self.step(&StatementKind::Query, |it| {
-            has_text.then(|| it.prepare(kind, sql)).transpose().map(drop)
+        self.step(&StatementKind::Query, |session| {
+            session.with_second_review(|it| {
+                has_text.then(|| it.prepare(kind, sql)).transpose().map(drop)
+            })
         })
     }
 
@@ -167,7 +162,7 @@ impl SqlSession {
         kind: &StatementKind,
         work: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
-        let is_put_off = std::mem::take(&mut self.review.is_put_off);
+        let needs_no_index = std::mem::take(&mut self.needs_no_index);
         let commits = self.nesting().is_committed_by(kind);
         let ends = commits || *kind == StatementKind::Rollback;
         if ends && self.db.context().is_withheld.get() {
@@ -191,7 +186,7 @@ impl SqlSession {
         self.trace.tells |= commits || !kind.is_control();
         let lasts = self.nesting().lasts(kind);
         let work =
-            |session: &mut Self| session.review_if_due(is_put_off).and_then(|()| work(session));
+            |session: &mut Self| session.review_if_due(needs_no_index).and_then(|()| work(session));
         let outcome =
             match self.attempt(self.transaction.is_for_writing && !kind.is_control(), work) {
                 Ok(value) => {
@@ -208,31 +203,27 @@ impl SqlSession {
         outcome
     }
 
-    fn review_if_due(&mut self, is_put_off: bool) -> Result<()> {
-        let hold = &self.db.context().hold;
-        self.review.is_outdated |= self.db.may_have_renamed();
-        if self.is_open() || hold.borrow().is_reviewed() && !self.review.is_outdated && !is_put_off
-        {
-            return Ok(());
+    fn review_if_due(&mut self, needs_no_index: bool) -> Result<()> {
+        if self.is_open() { Ok(()) } else { self.review.before_statement(&self.db, needs_no_index) }
+    }
+
+    /// If an index that is set aside refuses `work`, tries to rebuild that, since its cause may be gone.
+    fn with_second_review(&mut self, mut work: impl FnMut(&mut Self) -> Result<()>) -> Result<()> {
+        self.review.repeat_after_refusal(&self.db);
+        let outcome = work(self);
+        if !self.review.repeat_after_refusal(&self.db) || outcome.is_ok() || self.is_open() {
+            return outcome;
         }
-        hold.borrow_mut().forget_generation();
-        if !is_put_off {
-            let outcome = review(&self.db).inspect_err(|_| hold.borrow_mut().forget_generation());
-            self.review = ReviewState { is_incomplete: outcome?, ..ReviewState::default() };
-            hold.borrow_mut().start_statement()?;
-        }
-        Ok(())
+        let _the_refusal = self.db.context().take_reason();
+        self.db.roll_back();
+        let outcome = self.review_if_due(false).and_then(|()| work(self));
+        self.db.context().has_met_set_aside.set(false);
+        outcome
     }
 
     /// Defines a function or a collation, which an index that is still to be checked may need.
     pub fn define(&mut self, define: impl FnOnce(&Database) -> Result<()>) -> Result<()> {
-        if self.is_open() && self.review.is_incomplete {
-            return Err(SqlErrorKind::Transaction.because(
-                "an index that another SQLite wrote is still to be checked, so functions and \
-                 collations must be defined outside a transaction",
-            ));
-        }
-        self.review.is_outdated = true;
+        self.review.repeat();
         define(&self.db)
     }
 
@@ -445,6 +436,9 @@ impl SqlSession {
         parameters: &[ValueRef<'_>],
         output: &mut Output,
     ) -> Result<()> {
+        if matches!(kind, StatementKind::RollbackTo(_)) {
+            self.review.before_partial_rollback(&self.db);
+        }
         let statement = self.prepare(kind, sql)?;
         self.note_purpose(&statement, sql);
         let (rows, max_size) = (&mut output.values, self.options.max_result_bytes);
@@ -453,6 +447,9 @@ impl SqlSession {
                 whole_or_not_at_all(&self.db, || statement.run(parameters, rows, max_size, true))?
             }
             false => statement.run(parameters, rows, max_size, false)?,
+        }
+        if *kind == StatementKind::Other && self.is_open() && text::deletes(sql) {
+            self.review.after_drop(&self.db)?;
         }
         let counts = self.db.counts();
         if let Some(columns) = statement.columns() {

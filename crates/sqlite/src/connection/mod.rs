@@ -193,7 +193,7 @@ impl Connection {
 
     /// The bytes of a plain file with the database `schema`, such as `main`.
     pub fn serialize(&self, schema: &str) -> Result<Vec<u8>> {
-        self.without_sql(StatementKind::Query, |db| {
+        self.with_pages(StatementKind::Query, |db| {
             flush_words(db).and_then(|()| db.serialize(schema))
         })
     }
@@ -201,10 +201,22 @@ impl Connection {
     /// Replaces the whole database with the bytes of a plain file, in one commit. It is refused
     /// inside a transaction.
     pub fn restore(&self, image: &[u8]) -> Result<()> {
-        self.without_sql(StatementKind::Other, |db| match db.is_in_transaction() {
+        self.with_pages(StatementKind::Other, |db| match db.is_in_transaction() {
             true => Err(SqlErrorKind::Transaction
                 .because("a database cannot be restored inside a transaction")),
             false => db.restore(image),
+        })
+    }
+
+    /// For work on the whole file, which rebuilds no index first. So a backup writes nothing.
+    fn with_pages<T: Default>(
+        &self,
+        kind: StatementKind,
+        work: impl FnOnce(&Database) -> Result<T>,
+    ) -> Result<T> {
+        self.call(Plan::One(&kind), |session| {
+            session.needs_no_index = true;
+            session.step(&kind, |session| work(&session.db))
         })
     }
 

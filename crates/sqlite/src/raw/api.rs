@@ -21,6 +21,13 @@ pub type OnEvent = unsafe extern "C" fn(Data) -> c_int;
 pub type OnAuthorize = unsafe extern "C" fn(Data, c_int, Text, Text, Text, Text) -> c_int;
 pub type OnCompare = unsafe extern "C" fn(Data, c_int, *const u8, c_int, *const u8) -> c_int;
 
+/// Both are given the authorizer's data, and an index's name.
+#[repr(C)]
+pub struct IndexGuard {
+    pub is_set_aside: unsafe extern "C" fn(Data, Text) -> c_int,
+    pub refuse: unsafe extern "C" fn(Data, Text),
+}
+
 unsafe extern "C" {
     pub fn tgs_set_up(default_vfs: Data) -> c_int;
     pub fn tgs_is_in_child() -> c_int;
@@ -31,19 +38,32 @@ unsafe extern "C" {
     pub fn tgs_changes_setting(db: *mut Db, pragma: Text, value: Text) -> c_int;
     pub fn tgs_has_deleted_and_shrunk(db: *mut Db) -> c_int;
     pub fn tgs_schema_version(db: *mut Db) -> c_int;
-    pub fn tgs_may_have_renamed(db: *mut Db) -> c_int;
-    pub fn tgs_avoid_index(db: *mut Db, name: Text, version: *mut c_int) -> c_int;
-    pub fn tgs_avoid_computed(db: *mut Db) -> c_int;
-    pub fn tgs_avoid_no_index(db: *mut Db);
+    pub fn tgs_guard_indexes(db: *mut Db, guard: &'static IndexGuard) -> c_int;
+    pub fn tgs_next_computed_index(db: *mut Db, at: *mut Data) -> Text;
+    pub fn tgs_forget_schema(db: *mut Db);
+    pub fn tgs_authorize_whole_index(
+        db: *mut Db,
+        action: c_int,
+        first: Text,
+        second: Text,
+        schema: Text,
+    ) -> c_int;
+    pub fn tgs_prepare_index_job(
+        db: *mut Db,
+        name: Text,
+        job: c_int,
+        made: *mut *mut Stmt,
+    ) -> c_int;
+    pub fn tgs_calls_stand_in(statement: *mut Stmt) -> c_int;
     pub fn tgs_real_to_text(real: f64, digits: c_int, into: *mut u8, room: c_int) -> Text;
     pub fn tgs_float_digits(db: *mut Db) -> c_int;
     pub fn tgs_set_float_digits(db: *mut Db, digits: c_int);
     pub fn tgs_set_query_only(db: *mut Db, is_on: c_int) -> c_int;
     pub fn tgs_defer_keys(db: *mut Db, is_on: c_int) -> c_int;
+    pub fn tgs_prefer_built_in(db: *mut Db, is_on: c_int);
     pub fn tgs_set_changes(db: *mut Db, last: i64, total: i64);
 
     pub fn tgs_libversion() -> Text;
-    pub fn tgs_test_control(op: c_int, ...) -> c_int;
     pub fn tgs_txn_state(db: *mut Db, schema: Text) -> c_int;
     pub fn tgs_complete(sql: Text) -> c_int;
     pub fn tgs_errstr(code: c_int) -> Text;
@@ -54,7 +74,6 @@ unsafe extern "C" {
     pub fn tgs_open_v2(name: Text, db: *mut *mut Db, flags: c_int, vfs: Text) -> c_int;
     pub fn tgs_close(db: *mut Db) -> c_int;
     pub fn tgs_db_config(db: *mut Db, op: c_int, ...) -> c_int;
-    pub fn tgs_db_cacheflush(db: *mut Db) -> c_int;
     pub fn tgs_limit(db: *mut Db, id: c_int, value: c_int) -> c_int;
     pub fn tgs_errmsg(db: *mut Db) -> Text;
     pub fn tgs_extended_errcode(db: *mut Db) -> c_int;

@@ -1,6 +1,7 @@
 //! What SQLite's callbacks share with the call in progress. It belongs to one connection.
 
 use super::api::{Db, Stmt, tgs_has_deleted_and_shrunk, tgs_interrupt, tgs_writes_main};
+use super::set_aside::IndexesAside;
 use crate::Error;
 use crate::code;
 use crate::patience::Patience;
@@ -21,8 +22,9 @@ pub struct Context {
     pub(super) db: Cell<*mut Db>,
     /// Null between statements.
     pub(super) running: Cell<*mut Stmt>,
-    /// The version of the schema when the last review began.
-    pub(super) reviewed_schema: Cell<c_int>,
+    pub(super) set_aside: RefCell<IndexesAside>,
+    /// A statement has been refused for an index that is set aside.
+    pub has_met_set_aside: Cell<bool>,
     /// A failure that SQLite may drop, or leave half undone. Nothing commits while it is here.
     failure: RefCell<Option<Error>>,
     /// A reason for the error that SQLite has been told to give.
@@ -39,7 +41,8 @@ impl Context {
             settings: SettingsGuard::default(),
             db: Cell::default(),
             running: Cell::default(),
-            reviewed_schema: Cell::default(),
+            set_aside: RefCell::default(),
+            has_met_set_aside: false.into(),
             failure: RefCell::default(),
             reason: RefCell::default(),
         }

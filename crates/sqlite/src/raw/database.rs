@@ -50,6 +50,7 @@ impl Database {
             database.check(result)?;
             let (db, data) = (database.raw(), std::ptr::from_ref(database.context()) as Data);
             api::tgs_set_authorizer(db, authorize, data);
+            database.guard_indexes()?;
             api::tgs_commit_hook(db, on_commit, data);
             api::tgs_progress_handler(db, PROGRESS_STEPS, on_progress, data);
             // It shows an address in the enclave, and has SQLite call through one that SQL gives.
@@ -150,10 +151,14 @@ unsafe extern "C" fn authorize(
     action: c_int,
     name: Text,
     value: Text,
-    _: Text,
+    schema: Text,
     _: Text,
 ) -> c_int {
     let context = unsafe { &*data.cast::<Context>() };
+    match unsafe { api::tgs_authorize_whole_index(context.db.get(), action, name, value, schema) } {
+        code::OK => {}
+        verdict => return verdict,
+    }
     let refusal = match action {
         ACTION_ATTACH => policy::refused_attachment(unsafe { bytes_of(name) }),
         ACTION_PRAGMA

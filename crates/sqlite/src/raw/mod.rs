@@ -8,12 +8,16 @@ mod context;
 mod copies;
 mod database;
 mod file;
-mod mending;
+mod indexes;
+mod own_work;
+mod set_aside;
 mod statement;
 mod vfs;
 
 pub use context::Context;
 pub use database::Database;
+pub use indexes::IndexJob;
+pub use set_aside::IndexesAside;
 pub use statement::{KeptStatement, RawStatement};
 
 use std::ffi::{CStr, CString, c_char};

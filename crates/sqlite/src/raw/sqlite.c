@@ -26,11 +26,15 @@
 #define HAVE_ISNAN 1
 #define HAVE_LOCALTIME_R 1
 
-/* For the changes that build.rs makes to the planner. */
+/* What the changes that build.rs makes need of indexes.c. */
 struct sqlite3;
+struct Expr;
 struct Index;
-static int is_avoided(struct sqlite3 *db, const struct Index *index);
-#define IS_AVOIDED(parse, index) (parse->db->pDbData && is_avoided(parse->db, index))
+struct Parse;
+static int mark_indexes(struct sqlite3 *db, int result);
+static int is_mark(const struct Expr *it);
+static int compile_mark(struct Parse *parse, struct Expr *mark, int target);
+static struct Expr *own_condition(const struct Index *index);
 
 /* It leaves out the statements that a virtual table runs within the program's, as for an UPDATE. */
 #define COUNT_DELETED(db, schema, rows) \
@@ -40,6 +44,8 @@ static int is_avoided(struct sqlite3 *db, const struct Index *index);
 #include <pthread.h>
 
 #define HIDDEN __attribute__((visibility("hidden")))
+
+#include "indexes.c"
 
 /* Each connection registers a VFS of its own, in vfs.rs. */
 static int sqlite3_os_init(void) { return SQLITE_OK; }
@@ -111,6 +117,11 @@ static int set_flag(sqlite3 *db, u64 flag, int is_on) {
 HIDDEN int tgs_set_query_only(sqlite3 *db, int is_on) { return set_flag(db, SQLITE_QueryOnly, is_on); }
 HIDDEN int tgs_defer_keys(sqlite3 *db, int is_on) { return set_flag(db, SQLITE_DeferFKs, is_on); }
 
+HIDDEN void tgs_prefer_built_in(sqlite3 *db, int is_on) {
+  sqlite3ExpirePreparedStatements(db, 0);
+  db->mDbFlags = is_on ? db->mDbFlags | DBFLAG_PreferBuiltin : db->mDbFlags & ~DBFLAG_PreferBuiltin;
+}
+
 HIDDEN void tgs_show_busy_timeout(sqlite3 *db, int ms) { db->busyTimeout = ms; }
 HIDDEN int tgs_shown_busy_timeout(sqlite3 *db) { return db->busyTimeout; }
 
@@ -151,40 +162,6 @@ HIDDEN int tgs_has_deleted_and_shrunk(sqlite3 *db) {
 
 HIDDEN int tgs_schema_version(sqlite3 *db) { return db->aDb[0].pSchema->schema_cookie; }
 
-/* A constraint's index is renamed with its table. If one is avoided, this name, which no index has,
-   holds the version of the schema in which it had its own. */
-#define OF_A_CONSTRAINT "sqlite_autoindex_"
-
-HIDDEN int tgs_may_have_renamed(sqlite3 *db) {
-  const int *version = sqlite3_get_clientdata(db, OF_A_CONSTRAINT);
-  return version && *version != tgs_schema_version(db);
-}
-
-#define EVERY_COMPUTED "sqlite_every_computed"
-
-static int is_avoided(sqlite3 *db, const Index *index) {
-  int is_computed = index->bHasExpr || index->bHasVCol || index->pPartIdxWhere;
-  if (is_computed && sqlite3_get_clientdata(db, EVERY_COMPUTED)) return 1;
-  int is_of_a_constraint = index->idxType == SQLITE_IDXTYPE_UNIQUE && index->bHasVCol;
-  return (index->zName && sqlite3_get_clientdata(db, index->zName)) ||
-         (is_of_a_constraint && tgs_may_have_renamed(db));
-}
-
-/* `version` must last until tgs_avoid_no_index. */
-HIDDEN int tgs_avoid_index(sqlite3 *db, const char *name, int *version) {
-  sqlite3ExpirePreparedStatements(db, 0);
-  int result = sqlite3_set_clientdata(db, name, db, NULL);
-  if (result || strncmp(name, OF_A_CONSTRAINT, strlen(OF_A_CONSTRAINT))) return result;
-  return sqlite3_set_clientdata(db, OF_A_CONSTRAINT, version, NULL);
-}
-
-HIDDEN int tgs_avoid_computed(sqlite3 *db) { return tgs_avoid_index(db, EVERY_COMPUTED, NULL); }
-
-HIDDEN void tgs_avoid_no_index(sqlite3 *db) {
-  if (db->pDbData) sqlite3ExpirePreparedStatements(db, 0);
-  while (db->pDbData) sqlite3_set_clientdata(db, db->pDbData->zName, NULL, NULL);
-}
-
 /* As vdbeMemRenderNum does. */
 HIDDEN const char *tgs_real_to_text(double real, int digits, char *into, int room) {
   return sqlite3_snprintf(room, into, "%!.*g", digits, real);
@@ -207,14 +184,14 @@ EXPORT(bind_parameter_count) EXPORT(bind_text64) EXPORT(blob_bytes) EXPORT(blob_
 EXPORT(blob_open) EXPORT(blob_read) EXPORT(blob_write) EXPORT(changes64) EXPORT(clear_bindings)
 EXPORT(close) EXPORT(column_count) EXPORT(column_decltype) EXPORT(column_name) EXPORT(column_value)
 EXPORT(commit_hook) EXPORT(complete) EXPORT(create_collation_v2) EXPORT(create_function_v2)
-EXPORT(create_window_function) EXPORT(db_cacheflush) EXPORT(db_config) EXPORT(deserialize)
+EXPORT(create_window_function) EXPORT(db_config) EXPORT(deserialize)
 EXPORT(errmsg) EXPORT(errstr)
 EXPORT(extended_errcode) EXPORT(finalize) EXPORT(free) EXPORT(get_autocommit) EXPORT(interrupt)
 EXPORT(last_insert_rowid) EXPORT(libversion) EXPORT(limit)
 EXPORT(open_v2) EXPORT(prepare_v3) EXPORT(progress_handler) EXPORT(reset) EXPORT(result_blob64)
 EXPORT(result_double) EXPORT(result_error) EXPORT(result_int64) EXPORT(result_null)
 EXPORT(result_text64) EXPORT(serialize) EXPORT(set_authorizer) EXPORT(set_last_insert_rowid)
-EXPORT(step) EXPORT(stmt_readonly) EXPORT(stmt_status) EXPORT(test_control) EXPORT(total_changes64)
+EXPORT(step) EXPORT(stmt_readonly) EXPORT(stmt_status) EXPORT(total_changes64)
 EXPORT(txn_state)
 EXPORT(user_data) EXPORT(value_blob) EXPORT(value_bytes) EXPORT(value_double) EXPORT(value_int64)
 EXPORT(value_text) EXPORT(value_type) EXPORT(vfs_register) EXPORT(vfs_unregister)

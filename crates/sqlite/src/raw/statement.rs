@@ -39,7 +39,8 @@ impl RawStatement {
             db.check(result)?;
             rest.offset_from_unsigned(start)
         };
-        let statement = Self { db: db.clone(), raw, columns: RefCell::default() };
+        // SAFETY: it has just been prepared.
+        let statement = unsafe { Self::own(db, raw) };
         if raw.is_null() || used < sql.len() {
             return Err(SqlErrorKind::Text.because("SQLite does not take this for one statement"));
         }
@@ -52,6 +53,38 @@ impl RawStatement {
         let prepared = Self::prepare(db, sql);
         db.context().settings.is_watching.set(false);
         prepared
+    }
+
+    /// # Safety
+    /// `raw` is null, or a statement of `db` that nothing else owns.
+    pub(super) unsafe fn own(db: &Database, raw: *mut Stmt) -> Self {
+        Self { db: db.clone(), raw, columns: RefCell::default() }
+    }
+
+    /// Whether it calls a function of the program's that has the name of a built-in one.
+    pub fn calls_stand_in(&self) -> bool {
+        // SAFETY: the statement lives.
+        unsafe { api::tgs_calls_stand_in(self.raw) != 0 }
+    }
+
+    /// Runs a query, and keeps none of its rows. It stops at the first value that `is_wanted`.
+    pub fn has_value(self, is_wanted: impl Fn(ValueRef<'_>) -> bool) -> Result<bool> {
+        // SAFETY: no value outlives its row, and the statement ends with this call.
+        unsafe {
+            loop {
+                match api::tgs_step(self.raw) {
+                    code::DONE => return Ok(false),
+                    code::ROW => {}
+                    result => return Err(self.db.error(result)),
+                }
+                for at in 0..api::tgs_column_count(self.raw) {
+                    let value = value_of(api::tgs_column_value(self.raw, at));
+                    if is_wanted(value.ok_or_else(|| Error::sqlite(code::NOMEM))?) {
+                        return Ok(true);
+                    }
+                }
+            }
+        }
     }
 
     fn may_write(&self) -> bool {

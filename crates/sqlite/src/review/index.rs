@@ -1,162 +1,91 @@
-//! The indexes whose entries are computed, and the query that computes them.
+//! Compares one computed index with its table, and rebuilds it in one transaction if they differ.
 
-use crate::raw::{Database, RawStatement};
-use crate::text::{Tokens, is, unquoted};
-use crate::{Result, ValueRef, Values};
+use super::{is_lasting, true_outcome, under_lock, with_progress};
+use crate::raw::{Database, IndexJob, RawStatement};
+use crate::{Error, Result, SqlErrorKind, ValueRef, Values, code};
+use std::ffi::CStr;
+use tallyguard_sdk::Code;
 
-// These call no function, since the program may have replaced or removed any.
-const ALL: &str = "SELECT list.name, own.tbl_name, own.rootpage, own.sql, tables.sql,
-        list.[unique]
-    FROM main.sqlite_schema AS tables, pragma_index_list(tables.name, 'main') AS list
-    JOIN main.sqlite_schema AS own ON own.type = 'index' AND own.name = list.name
-    WHERE tables.type = 'table' AND tables.rootpage > 0 AND (list.partial OR EXISTS (
-        SELECT 1 FROM pragma_index_xinfo(list.name, 'main') WHERE cid = -2 OR cid IN (
-            SELECT cid FROM pragma_table_xinfo(tables.name, 'main') WHERE hidden = 2)))";
-
-/// A column may have taken some of the rowid's names, or be the rowid.
-const COLUMNS: &str = "SELECT part.cid, part.desc, part.coll,
-    CASE WHEN part.name NOTNULL THEN part.name ELSE (
-        SELECT column1 FROM (VALUES ('rowid'), ('_rowid_'), ('oid'))
-        WHERE column1 COLLATE NOCASE NOT IN (SELECT name FROM pragma_table_xinfo(?2, 'main'))) END,
-    part.cid = -1 OR part.cid IN (SELECT cid FROM pragma_table_xinfo(?2, 'main') WHERE pk),
-    part.key
-    FROM pragma_index_xinfo(?1, 'main') AS part ORDER BY part.seqno";
-
-/// The program's functions that have the name of a built-in one.
-const STAND_INS: &str = "SELECT name FROM pragma_function_list WHERE builtin
-    INTERSECT SELECT name FROM pragma_function_list WHERE NOT builtin";
-
-pub struct ComputedIndex {
-    pub name: String,
-    pub root_page: i32,
-    pub columns: Vec<IndexColumn>,
-    /// Gives the entries that it should have.
-    pub entries: String,
-    /// Whether it may call a function of the program's that stands in for a built-in one.
-    pub has_stand_in: bool,
-    /// Columns have taken every name of the rowid, so `entries` has none, and only `REINDEX` mends it.
-    pub lacks_rowid: bool,
-    /// How many of its first columns no two rows may share, if it is `UNIQUE`.
-    pub unique_columns: Option<usize>,
+/// Why the index must stay set aside, if it must. An error is for the program's statement to fail with.
+pub fn failure_to_check(db: &Database, name: &CStr) -> Result<Option<Error>> {
+    let Err(error) = check(db, name) else { return Ok(None) };
+    let is_the_statements = match error.sql_kind() {
+        // A function may fail by chance, as at a signal, and the program must hear of that.
+        Some(SqlErrorKind::Callback) => differs(db, name).is_ok(),
+        Some(_) => matches!(error.primary_code(), Some(code::INTERRUPT | code::NOMEM)),
+        None => error.code() != Code::TooLarge,
+    };
+    if is_the_statements { Err(error) } else { Ok(Some(error)) }
 }
 
-pub struct IndexColumn {
-    pub collation: String,
-    pub is_descending: bool,
-    /// Whether it is part of what tells the table's rows apart.
-    pub names_row: bool,
-}
-
-impl ComputedIndex {
-    pub fn all_computed(db: &Database) -> Result<Vec<Self>> {
-        let all = db.query(ALL, &[])?;
-        (0..all.len()).map(|row| Self::read(db, &all, row)).collect()
+fn check(db: &Database, name: &CStr) -> Result<()> {
+    let has_stand_in = match run(db, name, IndexJob::Compare, |job| Ok(job.calls_stand_in())) {
+        // It lacks a function, which matters only if the index is due.
+        Err(error) if is_lasting(&error) => false,
+        outcome => outcome?,
+    };
+    // A connection without the program's stand-in may have rebuilt it by the built-in function.
+    let is_due = || {
+        with_progress(db, |stamp, progress| {
+            progress.unchecked.as_ref().is_some_and(|it| it.contains(name))
+                || has_stand_in && stamp.is_rebuilt && !progress.checked_by_stand_in.contains(name)
+        })
+    };
+    let note_checked = || {
+        with_progress(db, |_, progress| {
+            progress.unchecked.iter_mut().for_each(|it| _ = it.remove(name));
+            progress.checked_by_stand_in.extend(has_stand_in.then(|| name.to_owned()));
+        })
+    };
+    if !is_due()? {
+        return Ok(());
     }
-
-    fn read(db: &Database, all: &Values, row: usize) -> Result<Self> {
-        let [name, table, sql, table_sql] = [0, 1, 3, 4].map(|column| text(all, row, column));
-        let parts = db.query(COLUMNS, &[&name, &table].map(|it| ValueRef::Text(it.as_bytes())))?;
-        let (terms, condition) = terms_of(&sql);
-        let (mut columns, mut values, mut lacks_rowid) = (Vec::new(), Vec::new(), false);
-        for at in 0..parts.len() {
-            let is_descending = integer(&parts, at, 1) != 0;
-            let value = match terms.get(at) {
-                Some(term) if integer(&parts, at, 0) == -2 => {
-                    without_order(term, is_descending).into()
-                }
-                _ if integer(&parts, at, 0) == -1 && text(&parts, at, 3).is_empty() => {
-                    lacks_rowid = true;
-                    "NULL".into()
-                }
-                // With its table's name, a missing column cannot pass for a string.
-                _ => format!("{}.{}", quoted(&table), quoted(&text(&parts, at, 3))),
-            };
-            values.push(format!("({value}) COLLATE BINARY"));
-            columns.push(IndexColumn {
-                collation: text(&parts, at, 2),
-                is_descending,
-                names_row: integer(&parts, at, 4) != 0,
-            });
+    let is_wrong = differs(db, name)?;
+    if !is_wrong && !has_stand_in {
+        return note_checked();
+    }
+    under_lock(db, || {
+        // Another connection may have rebuilt it meanwhile.
+        if is_due()? && (is_wrong || differs(db, name)?) {
+            rebuild(db, name, has_stand_in)?;
         }
-        let entries = format!(
-            "SELECT {} FROM main.{} NOT INDEXED {condition}\n",
-            values.join(", "),
-            quoted(&table)
-        );
-        let stand_ins = db.query(STAND_INS, &[])?;
-        let is_named = |name: String| {
-            Tokens(&sql).chain(Tokens(&table_sql)).any(|it| is(&unquoted(it), &name))
-        };
-        let has_stand_in = (0..stand_ins.len()).any(|at| is_named(text(&stand_ins, at, 0)));
-        let root_page = integer(all, row, 2) as i32;
-        let keys = (0..parts.len()).filter(|at| integer(&parts, *at, 5) != 0).count();
-        let unique_columns = (integer(all, row, 5) != 0).then_some(keys);
-        Ok(Self { name, root_page, columns, entries, has_stand_in, lacks_rowid, unique_columns })
-    }
-
-    /// Fails if this connection lacks one of its functions or collations.
-    pub fn check_computable(&self, db: &Database) -> Result<()> {
-        let order = self
-            .columns
-            .iter()
-            .zip(1..)
-            .map(|(it, at)| format!("{at} COLLATE {}", quoted(&it.collation)));
-        let sql = format!(
-            "SELECT * FROM ({}) ORDER BY {}",
-            self.entries,
-            order.collect::<Vec<_>>().join(", ")
-        );
-        RawStatement::prepare(db, &sql).map(drop)
-    }
+        note_checked()
+    })
 }
 
-pub fn quoted(name: &str) -> String {
-    format!("\"{}\"", name.replace('"', "\"\""))
+fn differs(db: &Database, name: &CStr) -> Result<bool> {
+    run(db, name, IndexJob::Compare, |job| {
+        let mut rows = Values::default();
+        job.run(&[], &mut rows, usize::MAX, false)?;
+        Ok(rows.get(0, 0) != Some(ValueRef::Integer(0)))
+    })
 }
 
-pub fn integer(rows: &Values, row: usize, column: usize) -> i64 {
-    match rows.get(row, column) {
-        Some(ValueRef::Integer(integer)) => integer,
-        _ => 0,
-    }
-}
-
-pub fn text(rows: &Values, row: usize, column: usize) -> String {
-    match rows.get(row, column) {
-        Some(ValueRef::Text(bytes)) => String::from_utf8_lossy(bytes).into_owned(),
-        _ => String::new(),
-    }
-}
-
-/// The terms between the brackets of a `CREATE INDEX`, and the `WHERE` clause after them.
-fn terms_of(sql: &str) -> (Vec<&str>, &str) {
-    let (mut tokens, mut terms) = (Tokens(sql), Vec::new());
-    let (mut depth, mut start, mut end) = (0, 0, 0);
-    while let Some(token) = tokens.next() {
-        let after = sql.len() - tokens.0.len();
-        if depth == 1 && matches!(token, "," | ")") {
-            terms.push(&sql[start..end]);
+fn rebuild(db: &Database, name: &CStr, has_stand_in: bool) -> Result<()> {
+    let commit = |job: RawStatement| {
+        job.run(&[], &mut Values::default(), usize::MAX, false)?;
+        db.query("COMMIT", &[]).map(drop)
+    };
+    let set_rebuilt =
+        |it| with_progress(db, |stamp, _| std::mem::replace(&mut stamp.is_rebuilt, it));
+    let was_rebuilt = with_progress(db, |stamp, _| stamp.is_rebuilt)?;
+    set_rebuilt(was_rebuilt || !has_stand_in)?;
+    match run(db, name, IndexJob::RebuildInPlace, commit) {
+        Err(Error::Volume(tallyguard_sdk::Error::TooLarge { what: "transaction", .. })) => {
+            run(db, name, IndexJob::RebuildBeside, commit)
         }
-        depth += i32::from(token == "(") - i32::from(token == ")");
-        match (depth, token) {
-            (0, ")") => break,
-            (1, "(" | ",") => start = after,
-            _ => {}
-        }
-        end = after;
+        outcome => outcome,
     }
-    (terms, before_last_token(tokens.0, |_| false))
+    .inspect_err(|_| _ = set_rebuilt(was_rebuilt))
 }
 
-fn without_order(term: &str, is_descending: bool) -> &str {
-    before_last_token(term, |last| is_descending || is(last, "ASC"))
-}
-
-/// `sql` without any comment at its end, and without its last token if that `is_dropped`.
-fn before_last_token(sql: &str, is_dropped: impl FnOnce(&str) -> bool) -> &str {
-    let (mut tokens, mut ends, mut last) = (Tokens(sql), [0, 0], "");
-    while let Some(token) = tokens.next() {
-        (ends, last) = ([ends[1], sql.len() - tokens.0.len()], token);
-    }
-    &sql[..if is_dropped(last) { ends[0] } else { ends[1] }]
+/// Runs `body` in a transaction of its own, unless the index is gone.
+fn run<T: Default>(
+    db: &Database,
+    name: &CStr,
+    job: IndexJob,
+    body: impl FnOnce(RawStatement) -> Result<T>,
+) -> Result<T> {
+    let prepared = db.query("BEGIN", &[]).and_then(|_| db.prepare_index_job(name, job));
+    true_outcome(db, prepared.and_then(|job| job.map_or_else(|| Ok(T::default()), body)))
 }

@@ -1,202 +1,166 @@
-//! Before a connection's first statement, checks the indexes that another SQLite has computed.
+//! Before a connection's statements, checks the indexes that another SQLite has computed.
 //!
-//! An index on an expression or a generated column, or with a `WHERE`, holds what its writer made of
-//! each row, and versions differ. So wrong entries are replaced, in as many transactions as that takes.
-//! The stamp says "checked" only after the last, and until then each connection comes here first. So
-//! no statement uses an index that is half mended, and after a crash the next launch goes on.
-//!
-//! An index that needs a function which this connection lacks is left for one that has it. Queries
-//! do without such an index, and without one that cannot be made right.
+//! An index on an expression or a virtual column, or with a `WHERE`, holds what its writer made of
+//! each row, and versions differ. So each is [set aside](IndexesAside) until some connection has found it
+//! sound or rebuilt it. No statement can read it, change it or outdate it meanwhile. That is why a
+//! verdict from any snapshot still holds, and why a connection may safely learn of one late.
 
 mod index;
-mod mend;
 mod words;
 
-use crate::code;
-use crate::raw::Database;
-use crate::storage::{Provenance, WriterStamp};
-use crate::{Error, Result, SqlErrorKind};
-use index::ComputedIndex;
+use crate::raw::{Database, IndexesAside};
+use crate::storage::{ReviewProgress, WriterStamp};
+use crate::{Error, Result, code};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::CString;
 use std::sync::atomic::Ordering::SeqCst;
-use tallyguard_sdk::Code;
-use words::WordIndex;
 
-/// Returns whether some index had to be left unchecked.
-pub fn review(db: &Database) -> Result<bool> {
+/// Where one connection is with the check.
+#[derive(Default)]
+pub struct IndexReview {
+    /// Nothing is set aside, and no function has been defined since that was found.
+    is_settled: bool,
+    /// What the last check went by. Until that changes, another would end the same.
+    basis: Option<Basis>,
+    /// The indexes that it could not rebuild.
+    failures: BTreeMap<CString, Error>,
+    /// What was set aside as the transaction began.
+    set_aside: IndexesAside,
+}
+
+/// The schema's version, and how many indexes no connection had checked.
+type Basis = (i32, Option<usize>);
+
+impl IndexReview {
+    /// Has the next statement outside a transaction try again what could not be rebuilt.
+    pub fn repeat(&mut self) {
+        (self.is_settled, self.basis) = (false, None);
+    }
+
+    /// Does so if a statement has been refused since the last call, and says whether one has.
+    pub fn repeat_after_refusal(&mut self, db: &Database) -> bool {
+        db.context().has_met_set_aside.take().then(|| self.repeat()).is_some()
+    }
+
+    /// Comes before each statement outside a transaction. If that `needs_no_index`, nothing is
+    /// checked yet. So settings and functions can come first, and an index can be dropped as it is.
+    pub fn before_statement(&mut self, db: &Database, needs_no_index: bool) -> Result<()> {
+        let hold = &db.context().hold;
+        self.repeat_after_refusal(db);
+        if !hold.borrow().is_reviewed() {
+            *self = Self::default();
+        }
+        if self.is_settled {
+            return Ok(());
+        }
+        let stamp = hold.borrow_mut().accept_generation()?;
+        db.set_float_digits(if stamp.has_short_floats { 15 } else { 17 });
+        let is_due = !stamp.is_checked || stamp.is_rebuilt;
+        if is_due && !needs_no_index {
+            match db.unseen(|| true_outcome(db, self.check_all(db))) {
+                // The schema cannot be read. The statement meets that as it would on a plain file.
+                Err(error) if is_lasting(&error) => {}
+                outcome => outcome?,
+            }
+            hold.borrow_mut().start_statement()?;
+        }
+        let stamp;
+        (self.set_aside, stamp) = self.conclude(db)?;
+        hold.borrow_mut().reviewed_stamp = stamp;
+        self.is_settled = self.set_aside.is_empty() && !(is_due && needs_no_index);
+        db.set_aside(self.set_aside.clone());
+        Ok(())
+    }
+
+    /// Frees the names of the indexes that the transaction has dropped, for new ones to take.
+    pub fn after_drop(&self, db: &Database) -> Result<()> {
+        if self.set_aside.is_empty() { Ok(()) } else { db.forget_dropped_indexes() }
+    }
+
+    /// A rollback to a savepoint may bring those back.
+    pub fn before_partial_rollback(&self, db: &Database) {
+        db.set_aside(self.set_aside.clone());
+    }
+
+    fn check_all(&mut self, db: &Database) -> Result<()> {
+        let version = db.read_schema()?;
+        let basis =
+            || with_progress(db, |_, it| (version, it.unchecked.as_ref().map(BTreeSet::len)));
+        if self.basis == Some(basis()?) {
+            return Ok(());
+        }
+        let computed = db.computed_indexes();
+        with_progress(db, |stamp, progress| {
+            let unchecked = progress.unchecked.get_or_insert_with(|| computed.clone());
+            unchecked.retain(|name| !stamp.is_checked && computed.contains(name));
+        })?;
+        self.failures.clear();
+        for name in computed {
+            let failure = index::failure_to_check(db, &name)?;
+            self.failures.extend(failure.map(|error| (name, error)));
+        }
+        if with_progress(db, |stamp, it| !stamp.is_checked && it.has_sound_words.is_none())? {
+            // An FTS table may take its rows from a view, which can use any index.
+            db.set_aside(self.conclude(db)?.0);
+            let are_sound = words::check_all(db)?;
+            with_progress(db, |_, progress| progress.has_sound_words = Some(are_sound))?;
+        }
+        self.basis = Some(basis()?);
+        Ok(())
+    }
+
+    /// What is left for this connection to set aside, and the stamp that the next commit takes along.
+    fn conclude(&self, db: &Database) -> Result<(IndexesAside, WriterStamp)> {
+        with_progress(db, |stamp, progress| {
+            let mut indexes = BTreeMap::new();
+            match &progress.unchecked {
+                _ if stamp.is_checked => {}
+                None => return (IndexesAside::All, *stamp),
+                Some(unchecked) => {
+                    stamp.is_checked =
+                        unchecked.is_empty() && progress.has_sound_words == Some(true);
+                    indexes.extend(unchecked.iter().map(|name| (name.clone(), None)));
+                }
+            }
+            for (name, error) in &self.failures {
+                indexes.insert(name.clone(), Some(error.clone()));
+            }
+            (IndexesAside::Only(indexes), *stamp)
+        })
+    }
+}
+
+/// Fails if the database has been replaced since this connection's review began.
+fn with_progress<T>(
+    db: &Database,
+    body: impl FnOnce(&mut WriterStamp, &mut ReviewProgress) -> T,
+) -> Result<T> {
+    Ok(db.context().hold.borrow().with_progress(body)?)
+}
+
+fn under_lock<T>(db: &Database, rebuild: impl FnOnce() -> Result<T>) -> Result<T> {
     let hold = &db.context().hold;
     let provenance = hold.borrow().provenance();
-    let stamp = hold.borrow_mut().accept_generation()?;
-    db.set_float_digits(if stamp.has_short_floats { 15 } else { 17 });
-    db.avoid_no_index();
-    if stamp.is_checked && !stamp.is_mended {
-        return Ok(false);
-    }
-    // The end of each of the check's own transactions would switch that off.
-    let (counts, defers) = (db.counts(), db.defer_foreign_keys(false));
-    let outcome = db.without_limits(|| check_all(db, &provenance));
-    db.roll_back();
-    db.set_counts(counts);
-    db.defer_foreign_keys(defers);
-    match unless_impossible(db, outcome)? {
-        Some(has_others) => Ok(has_others),
-        None => db.avoid_every_computed_index().map(|()| true),
-    }
-}
-
-fn check_all(db: &Database, provenance: &Provenance) -> Result<bool> {
-    let hold = &db.context().hold;
-    let schema_version = db.note_schema_version()?;
-    provenance.known().follow_schema(schema_version);
-    mend_words(db, provenance)?;
-    let (indexes, has_others) = due(db, provenance)?;
-    if indexes.is_empty() {
-        avoid_duplicates(db, provenance)?;
-        // No commit is needed for this: the next one takes it along.
-        hold.borrow().amend_stamp(|stamp| stamp.is_checked |= !has_others);
-        return Ok(has_others);
-    }
-    under_lock(db, provenance, || check_under_lock(db, provenance))
-}
-
-fn mend_words(db: &Database, provenance: &Provenance) -> Result<()> {
-    if provenance.known().stamp.is_some_and(|stamp| stamp.is_checked) {
-        return Ok(());
-    }
-    for words in WordIndex::all(db)? {
-        let is_checked = provenance.known().checked.contains_key(&words.name);
-        if !is_checked && unless_impossible(db, words.depends_on_digits(db))? == Some(true) {
-            under_lock(db, provenance, || {
-                match unless_impossible(db, db.with_writes_allowed(|| words.mend(db))) {
-                    // With no room for it, the table is left as a plain SQLite would leave it.
-                    Err(error) if error.code() != Code::TooLarge => return Err(error),
-                    _ => provenance.known().checked.insert(words.name.clone(), false),
-                };
-                Ok(())
-            })?;
-        }
-    }
-    Ok(())
-}
-
-fn under_lock<T>(
-    db: &Database,
-    provenance: &Provenance,
-    mend: impl FnOnce() -> Result<T>,
-) -> Result<T> {
-    let hold = &db.context().hold;
+    hold.borrow_mut().start_statement()?;
     hold.borrow_mut().take_write_lock()?;
-    provenance.is_mending.store(true, SeqCst);
-    let outcome = mend();
-    provenance.is_mending.store(false, SeqCst);
+    hold.borrow_mut().only_deletes = None;
+    provenance.is_rebuilding.store(true, SeqCst);
+    let outcome = true_outcome(db, rebuild());
+    provenance.is_rebuilding.store(false, SeqCst);
     hold.borrow_mut().release();
     outcome
 }
 
-fn check_under_lock(db: &Database, provenance: &Provenance) -> Result<bool> {
-    // Another connection may have done it meanwhile.
-    let (indexes, mut has_others) = due(db, provenance)?;
-    for index in &indexes {
-        let outcome = unless_impossible(db, db.with_writes_allowed(|| mend::mend(db, index)));
-        let mut known = provenance.known();
-        match outcome {
-            Ok(Some(())) => drop(known.checked.insert(index.name.clone(), index.has_stand_in)),
-            // A function may fail by chance, as at a signal. So its first failure is the statement's.
-            Err(error)
-                if error.sql_kind() != Some(SqlErrorKind::Callback)
-                    || known.failed_in_function.insert(index.name.clone()) =>
-            {
-                return Err(error);
-            }
-            _ => has_others = db.avoid_index(&index.name).map(|()| true)?,
-        }
-    }
-    avoid_duplicates(db, provenance)?;
-    if !has_others && !indexes.is_empty() {
-        let mut hold = db.context().hold.borrow_mut();
-        hold.amend_stamp(|stamp| stamp.is_checked = true);
-        hold.commit_stamp()?;
-    }
-    Ok(has_others)
-}
-
-/// Mending can give two rows one key. Until the program corrects that, each review looks again.
-fn avoid_duplicates(db: &Database, provenance: &Provenance) -> Result<()> {
-    // It takes no lock, so only a snapshot keeps each index at its page.
-    db.query("BEGIN", &[])?;
-    let outcome = avoid_each_with_duplicates(db, provenance);
-    db.roll_back();
-    outcome
-}
-
-fn avoid_each_with_duplicates(db: &Database, provenance: &Provenance) -> Result<()> {
-    // From before the snapshot, which the first query takes.
-    let before = provenance.known().clone();
-    let were_all_checked = before.stamp.is_some_and(|stamp| stamp.is_checked);
-    for index in ComputedIndex::all_computed(db)? {
-        if before.without_duplicates.contains(&index.name) {
-            continue;
-        }
-        match unless_impossible(db, mend::has_duplicates(db, &index))? {
-            Some(false) => {
-                let mut known = provenance.known();
-                let was_checked = were_all_checked || before.checked.contains_key(&index.name);
-                if was_checked && known.changes == before.changes {
-                    known.without_duplicates.insert(index.name);
-                }
-            }
-            _ => {
-                db.avoid_index(&index.name)?;
-                db.context().hold.borrow().amend_stamp(|stamp| stamp.is_mended = true);
-            }
-        }
-    }
-    Ok(())
-}
-
-/// The indexes that this connection is to check, and whether there are others that it cannot.
-fn due(db: &Database, provenance: &Provenance) -> Result<(Vec<ComputedIndex>, bool)> {
-    let (mut due, mut has_others) = (Vec::new(), false);
-    for index in ComputedIndex::all_computed(db)? {
-        let known = provenance.known();
-        let Some(WriterStamp { is_checked, is_mended, .. }) = known.stamp else {
-            unreachable!("it has been read")
-        };
-        let is_due = match known.checked.get(&index.name) {
-            Some(had_stand_in) => is_mended && index.has_stand_in && !had_stand_in,
-            None => !is_checked || is_mended && index.has_stand_in,
-        };
-        let has_failed = known.failed_in_function.contains(&index.name);
-        drop(known);
-        if is_due {
-            match unless_impossible(db, index.check_computable(db))? {
-                Some(()) if !(has_failed && fails_again(db, &index)?) => due.push(index),
-                _ => has_others = db.avoid_index(&index.name).map(|()| true)?,
-            }
-        }
-    }
-    Ok((due, has_others))
-}
-
-/// Whether its function fails on some row. This takes no lock, as mending would.
-fn fails_again(db: &Database, index: &ComputedIndex) -> Result<bool> {
-    match unless_impossible(db, db.query(&format!("{0} EXCEPT {0}", index.entries), &[])) {
-        Err(error) if error.sql_kind() == Some(SqlErrorKind::Callback) => Ok(true),
-        outcome => Ok(outcome?.is_none()),
-    }
-}
-
-/// None for an error of the schema's or the data's, which a later try would meet again. The program
-/// then gets to run its own statements, as it would on a plain file.
-fn unless_impossible<T>(db: &Database, outcome: Result<T>) -> Result<Option<T>> {
+/// Ends any transaction, and gives the error behind SQLite's own if there is one.
+fn true_outcome<T>(db: &Database, outcome: Result<T>) -> Result<T> {
     let context = db.context();
-    let error = match (context.take_failure().or(context.take_reason()), outcome) {
-        (None, Ok(value)) => return Ok(Some(value)),
-        (Some(error), _) | (None, Err(error)) => error,
-    };
-    let _after_the_failure = context.take_reason();
-    if is_lasting(&error) { Ok(None) } else { Err(error) }
+    let (failure, reason) = (context.take_failure(), context.take_reason());
+    db.roll_back();
+    let _of_the_rollback = (context.take_failure(), context.take_reason());
+    failure.or(reason).map_or(outcome, Err)
 }
 
+/// Whether it is an error of the schema's or the data's, which a later try would meet again.
 fn is_lasting(error: &Error) -> bool {
     matches!(
         error.primary_code(),

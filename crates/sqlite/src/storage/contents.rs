@@ -227,12 +227,7 @@ impl FileContents {
         !self.draft.is_empty() || self.length != self.header.length
     }
 
-    /// What this transaction has changed and not yet sent.
-    pub fn draft_bytes(&self) -> usize {
-        self.draft.bytes()
-    }
-
-    pub fn write_stamp(&mut self, stamp: WriterStamp) -> Result<(), Error> {
+    fn write_stamp(&mut self, stamp: WriterStamp) -> Result<(), Error> {
         self.change(self.length, |contents| match contents.length {
             0 => Ok(()),
             _ => contents.stage_bytes(stamp::OFFSET as u64, &stamp.to_bytes()),

@@ -2,7 +2,7 @@
 
 use super::contents::FileContents;
 use super::namespace::Namespace;
-use super::provenance::Provenance;
+use super::provenance::{Known, Provenance, ReviewProgress};
 use super::shared::{Ack, SharedDatabase};
 use super::stamp::WriterStamp;
 use crate::patience::Patience;
@@ -108,14 +108,14 @@ impl Hold {
 
     pub fn take_write_lock(&mut self) -> Result<(), LockRefusal> {
         if self.write_lock.is_none() {
-            let mended_until = Cell::new(Duration::ZERO);
+            let rebuilt_until = Cell::new(Duration::ZERO);
             let gives_up = |waited| {
-                if self.shared.provenance.is_mending.load(SeqCst) {
-                    mended_until.set(waited);
+                if self.shared.provenance.is_rebuilding.load(SeqCst) {
+                    rebuilt_until.set(waited);
                     return self.patience.is_interrupted();
                 }
                 self.patience.is_interrupted()
-                    || waited - mended_until.get() >= self.patience.timeout()
+                    || waited - rebuilt_until.get() >= self.patience.timeout()
             };
             self.write_lock = self.shared.writers.acquire(gives_up);
         }
@@ -185,7 +185,7 @@ impl Hold {
         let mut known = shared.provenance.known();
         let old = shared.stamp(&mut known)?;
         let sent =
-            match self.replacement.filter(|new| *new != old || !new.is_checked || new.is_mended) {
+            match self.replacement.filter(|new| *new != old || !new.is_checked || new.is_rebuilt) {
                 Some(new) => {
                     shared.provenance.start_generation(&mut known);
                     let sent = self.contents_to_change()?.commit(new, is_deletion)?;
@@ -198,18 +198,14 @@ impl Hold {
                 }
             };
         if let Some(sent) = sent {
-            // Mending changes nothing that the program could be in doubt about.
-            if !shared.provenance.is_mending.load(SeqCst) {
+            // A rebuild changes nothing that the program could be in doubt about.
+            if !shared.provenance.is_rebuilding.load(SeqCst) {
                 *self.sent_bytes.get_or_insert(0) += sent.bytes;
             }
             self.unacked_bytes += sent.bytes;
             (self.last_ack, self.is_confirmed) = (Some(sent.ack), false);
         }
         Ok(())
-    }
-
-    pub fn uncommitted_bytes(&self) -> usize {
-        self.contents.as_ref().map_or(0, FileContents::draft_bytes)
     }
 
     pub fn provenance(&self) -> Arc<Provenance> {
@@ -224,25 +220,20 @@ impl Hold {
     pub fn accept_generation(&mut self) -> Result<WriterStamp, Error> {
         let mut known = self.shared.provenance.known();
         self.generation = Some(self.shared.provenance.generation());
-        self.shared.stamp(&mut known).inspect(|stamp| self.reviewed_stamp = *stamp)
+        self.shared.stamp(&mut known)
     }
 
-    pub fn forget_generation(&mut self) {
-        self.generation = None;
-    }
-
-    /// Changes what later commits write, unless the database has been replaced meanwhile.
-    pub fn amend_stamp(&self, amend: impl FnOnce(&mut WriterStamp)) {
-        let mut known = self.shared.provenance.known();
-        known.stamp.as_mut().filter(|_| self.is_reviewed()).map(amend);
-    }
-
-    /// Commits only the stamp. The caller has the write lock, and SQLite has no transaction.
-    pub fn commit_stamp(&mut self) -> Result<(), Error> {
-        let stamp = self.shared.stamp(&mut self.shared.provenance.known())?;
-        let mut contents = FileContents::newest(&self.shared)?;
-        // Any later gate covers its ack.
-        contents.write_stamp(stamp).and_then(|()| contents.commit(stamp, false)).map(drop)
+    /// Lends the stamp that later commits write, unless the database has been replaced meanwhile.
+    pub fn with_progress<T>(
+        &self,
+        body: impl FnOnce(&mut WriterStamp, &mut ReviewProgress) -> T,
+    ) -> Result<T, LockRefusal> {
+        match &mut *self.shared.provenance.known() {
+            Known { stamp: Some(stamp), progress } if self.is_reviewed() => {
+                Ok(body(stamp, progress))
+            }
+            _ => Err(LockRefusal::Outdated),
+        }
     }
 
     /// Drops whatever was not committed, and keeps the snapshot.

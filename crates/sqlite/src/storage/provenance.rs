@@ -2,7 +2,8 @@
 
 use super::stamp::WriterStamp;
 use crate::mutex::lock;
-use std::collections::{HashMap, HashSet};
+use std::collections::BTreeSet;
+use std::ffi::CString;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Mutex, MutexGuard};
 
@@ -12,35 +13,26 @@ pub struct Provenance {
     /// How often the database has been replaced by one that needs another look. It changes only
     /// while `known` is locked, and before the commit that replaces it.
     generation: AtomicU64,
-    /// The holder of the write lock checks indexes, so no wait for that lock times out.
-    pub is_mending: AtomicBool,
+    /// The holder of the write lock rebuilds an index, so no wait for that lock times out.
+    pub is_rebuilding: AtomicBool,
 }
 
-#[derive(Default, Clone)]
+#[derive(Default)]
 pub struct Known {
     /// What the next commit writes. None until it has been read.
     pub stamp: Option<WriterStamp>,
-    /// The indexes that have been checked, and whether a function of the program's stood in for a built-in one.
-    pub checked: HashMap<String, bool>,
-    /// The indexes whose check a function or a collation of the program's has failed.
-    pub failed_in_function: HashSet<String>,
-    /// The indexes in which no two rows were found to share a key that is `UNIQUE`.
-    pub without_duplicates: HashSet<String>,
-    /// How often an index has been mended or the database replaced, which outdates a look in progress.
-    pub changes: u64,
-    schema_version: i32,
+    pub progress: ReviewProgress,
 }
 
-impl Known {
-    /// A constraint's index is renamed with its table, so its name holds for one schema.
-    pub fn follow_schema(&mut self, version: i32) {
-        if std::mem::replace(&mut self.schema_version, version) != version {
-            let lasts = |name: &String| !name.starts_with("sqlite_autoindex_");
-            self.checked.retain(|name, _| lasts(name));
-            self.without_duplicates.retain(lasts);
-            self.changes += 1;
-        }
-    }
+/// What this launch has done to one generation of the database.
+#[derive(Default, Clone)]
+pub struct ReviewProgress {
+    /// The computed indexes that are still to be checked, once they are listed. It only shrinks.
+    pub unchecked: Option<BTreeSet<CString>>,
+    /// Those that hold what the program's stand-in for a built-in function computes.
+    pub checked_by_stand_in: BTreeSet<CString>,
+    /// Whether the FTS tables are all sound, once they have been looked at.
+    pub has_sound_words: Option<bool>,
 }
 
 impl Provenance {
@@ -54,10 +46,7 @@ impl Provenance {
     }
 
     pub fn start_generation(&self, known: &mut Known) {
-        known.changes += 1;
-        known.checked.clear();
-        known.without_duplicates.clear();
-        known.failed_in_function.clear();
+        known.progress = ReviewProgress::default();
         self.generation.fetch_add(1, SeqCst);
     }
 }

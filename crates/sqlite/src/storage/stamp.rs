@@ -15,8 +15,10 @@ const OUR_VERSION: u32 = match u32::from_str_radix(env!("SQLITE_VERSION_NUMBER")
 const VERSION: u32 = (1 << 24) - 1;
 const IS_OURS: u32 = 1 << 30;
 const IS_CHECKED: u32 = 1 << 29;
-const IS_MENDED: u32 = 1 << 28;
+/// Releases 0.5 and 0.6 replaced single entries, and so could give two rows one `UNIQUE` key.
+const WAS_MENDED: u32 = 1 << 28;
 const HAS_SHORT_FLOATS: u32 = 1 << 27;
+const IS_REBUILT: u32 = 1 << 26;
 /// From this version on, SQLite turns a real number into 17 digits of text, not 15.
 const FIRST_WITH_LONG_FLOATS: u32 = 3_052_000;
 
@@ -24,9 +26,9 @@ const FIRST_WITH_LONG_FLOATS: u32 = 3_052_000;
 pub struct WriterStamp {
     /// Every index holds what this SQLite computes.
     pub is_checked: bool,
-    /// Entries were replaced by what the built-in functions give. The program may have its own
+    /// An index was rebuilt by the built-in functions. The program may have its own
     /// under the same names, on a connection that had not been opened yet.
-    pub is_mended: bool,
+    pub is_rebuilt: bool,
     /// It keeps the digits that it was written with, so that its views, keys and checks mean the same.
     pub has_short_floats: bool,
 }
@@ -40,17 +42,17 @@ impl WriterStamp {
             .map_or(0, |it| u32::from_be_bytes(*it));
         let has = |flag| field & flag != 0;
         if has(IS_OURS) {
-            let is_checked = has(IS_CHECKED) && field & VERSION == OUR_VERSION;
+            let is_checked = has(IS_CHECKED) && !has(WAS_MENDED) && field & VERSION == OUR_VERSION;
             return Self {
                 is_checked,
-                is_mended: has(IS_MENDED),
+                is_rebuilt: has(IS_REBUILT | WAS_MENDED),
                 has_short_floats: has(HAS_SHORT_FLOATS),
             };
         }
         let is_empty = file.first().is_none_or(|first| *first == 0);
         Self {
             is_checked: is_empty,
-            is_mended: false,
+            is_rebuilt: false,
             has_short_floats: !is_empty && field < FIRST_WITH_LONG_FLOATS,
         }
     }
@@ -58,7 +60,7 @@ impl WriterStamp {
     pub fn to_bytes(self) -> [u8; 4] {
         let flags = [
             (self.is_checked, IS_CHECKED),
-            (self.is_mended, IS_MENDED),
+            (self.is_rebuilt, IS_REBUILT),
             (self.has_short_floats, HAS_SHORT_FLOATS),
         ];
         let set = flags.iter().filter(|(is_set, _)| *is_set).map(|(_, flag)| flag);

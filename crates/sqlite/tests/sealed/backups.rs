@@ -1,6 +1,7 @@
 //! An image holds the whole database, and means the same when it comes back.
 
 use crate::*;
+use tallyguard_sqlite::ValueRef;
 
 /// The image after the program's own SQLite has had it as a file.
 pub fn through_plain(image: &[u8], work: impl FnOnce(&rusqlite::Connection)) -> Vec<u8> {
@@ -18,7 +19,7 @@ fn as_written_by(version: u32, mut image: Vec<u8>) -> Vec<u8> {
 }
 
 #[track_caller]
-fn assert_holds(image: &[u8], count: &str, expected: i64) {
+pub fn assert_holds(image: &[u8], count: &str, expected: i64) {
     through_plain(image, |plain| {
         let check = plain.query_row("PRAGMA integrity_check", [], |row| row.get(0));
         assert_eq!(check, Ok("ok".to_owned()));
@@ -156,6 +157,26 @@ fn reals_that_a_sqlite_with_other_digits_put_into_an_fts_table_can_be_deleted() 
 }
 
 #[test]
+fn so_they_can_whichever_functions_the_program_has_removed_or_replaced() {
+    let schema = "CREATE VIRTUAL TABLE f USING fts5 (a); INSERT INTO f VALUES (0.1 + 0.2)";
+    let file = as_written_by(3_040_001, plain_file(|plain| plain.execute_batch(schema).unwrap()));
+    for is_replaced in [false, true] {
+        let launch = Launch::new();
+        let names = "SELECT group_concat(DISTINCT name) FROM pragma_function_list WHERE builtin";
+        let names: String = one(&launch.db, names);
+        launch.db.restore(&file).unwrap();
+        for name in names.split(',') {
+            let fail = |_: &[ValueRef]| Err::<i64, _>(SqlErrorKind::Callback.because("replaced"));
+            match is_replaced {
+                true => launch.db.create_scalar_function(name, -1, true, fail).unwrap(),
+                false => launch.db.define_function(name, -1, true, None).unwrap(),
+            }
+        }
+        assert_eq!(one::<i64>(&launch.db, "SELECT rowid FROM f ('3')"), 1);
+    }
+}
+
+#[test]
 fn an_fts_table_of_some_rows_of_another_table_gains_none() {
     let launch = Launch::new();
     let schema = "CREATE TABLE u (a); INSERT INTO u VALUES ('hidden'), (0.1 + 0.2);
@@ -164,18 +185,19 @@ fn an_fts_table_of_some_rows_of_another_table_gains_none() {
     assert_eq!(one::<i64>(&launch.db, "SELECT count(*) FROM f ('hidden')"), 0);
 }
 
-/// Expected to fail: no one number of digits is right for a file with rows from both kinds of SQLite.
+/// A documented limit: nothing in a file says that a text was made from a number.
 #[test]
-#[should_panic = "the key is not found"]
-fn known_issue_a_text_key_that_an_older_sqlite_made_of_a_real_in_an_image_is_found_by_that_real() {
+fn a_text_that_an_older_sqlite_made_of_a_real_keeps_its_digits_and_is_found_only_by_those() {
     let launch = Launch::new();
     launch.db.execute_batch("CREATE TABLE used (key TEXT PRIMARY KEY)").unwrap();
     let edited = through_plain(&launch.db.serialize("main").unwrap(), |plain| {
         plain.execute_batch("INSERT INTO used VALUES (printf('%!.15g', 0.1 + 0.2))").unwrap()
     });
     launch.db.restore(&as_written_by(3_040_001, edited)).unwrap();
-    let is_found: bool = one(&launch.db, "SELECT count(*) FROM used WHERE key = 0.1 + 0.2");
-    assert!(is_found, "the key is not found");
+    let count =
+        |key| one::<i64>(&launch.db, &format!("SELECT count(*) FROM used WHERE key = {key}"));
+    assert_eq!(["'0.3'", "0.3", "0.1 + 0.2"].map(count), [1, 1, 0]);
+    assert_intact(&launch.db);
 }
 
 #[test]

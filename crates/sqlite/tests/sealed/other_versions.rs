@@ -1,5 +1,6 @@
 //! A database that another SQLite has written opens whole, and answers the same.
 
+use crate::backups::{assert_holds, through_plain};
 use crate::*;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
@@ -39,7 +40,7 @@ fn assert_answers<'a>(db: &Connection, answers: impl IntoIterator<Item = &'a (St
     }
 }
 
-fn new_volume(mesh: &MemoryMesh, disk: &MemoryDisk) -> Volume {
+pub fn new_volume(mesh: &MemoryMesh, disk: &MemoryDisk) -> Volume {
     mesh.open("v", disk).unwrap().pipelined().clone()
 }
 
@@ -78,10 +79,10 @@ fn an_index_on_the_programs_function_is_checked_by_the_first_connection_that_has
 
     let db = tallyguard_sqlite::open(&new_volume(&mesh, &disk), NAME).unwrap();
     db.execute_batch("BEGIN; SELECT * FROM later").unwrap();
-    let defined = db.create_scalar_function("twice", 1, true, |_| Ok(0));
-    assert_refused(defined.unwrap_err(), "outside a transaction");
-    db.end(false).unwrap();
     define_twice(&db);
+    assert_refused(failure(&db, "DELETE FROM t WHERE k = 1"), "outside a transaction");
+    assert_answers(&db, answers.iter().filter(|(sql, _)| !sql.contains("twice")));
+    db.end(false).unwrap();
     assert_answers(&db, &answers);
     assert_intact(&db);
 }
@@ -100,14 +101,16 @@ fn a_function_that_fails_once_leaves_no_index_wrong_and_one_that_always_does_loc
             if left < 0 { Ok(text) } else { Err(SqlErrorKind::Callback.because("a signal")) }
         };
         db.create_scalar_function("twice", 1, true, twice).unwrap();
-        assert_refused(failure(&db, "SELECT count(*) FROM t"), "a signal");
+        let sql =
+            if failures == 1 { "SELECT count(*) FROM t" } else { "DELETE FROM t WHERE k = 1" };
+        assert_refused(failure(&db, sql), "a signal");
         let is_computable = |(sql, _): &&(String, _)| failures == 1 || !sql.contains("twice");
         assert_answers(&db, answers.iter().filter(is_computable));
     }
 }
 
 /// A file whose index `i` on `upper(v)` was written by a SQLite whose `upper` does nothing.
-fn with_wrong_index(settings: &str, rows: usize, bytes: usize, version: u32) -> Vec<u8> {
+pub fn with_wrong_index(settings: &str, rows: usize, bytes: usize, version: u32) -> Vec<u8> {
     let mut file = plain_file(|plain| {
         let flags = rusqlite::functions::FunctionFlags::SQLITE_DETERMINISTIC;
         plain.create_scalar_function("upper", 1, flags, |it| it.get::<String>(0)).unwrap();
@@ -120,7 +123,7 @@ fn with_wrong_index(settings: &str, rows: usize, bytes: usize, version: u32) -> 
     file
 }
 
-const FOUND: &str =
+pub const FOUND: &str =
     "SELECT count(*) FROM t INDEXED BY i WHERE upper(v) > '' AND upper(v) GLOB '*X'";
 
 #[test]
@@ -144,7 +147,7 @@ fn a_commit_by_any_other_sqlite_has_the_indexes_checked_again() {
 }
 
 #[test]
-fn a_connections_settings_neither_stop_the_mending_nor_are_changed_by_it() {
+fn a_connections_settings_neither_stop_the_rebuild_nor_are_changed_by_it() {
     for setting in ["query_only", "count_changes"] {
         let launch = Launch::new();
         store(&launch.volume, "old", &with_wrong_index("", 300, 20, 3_040_001));
@@ -156,7 +159,7 @@ fn a_connections_settings_neither_stop_the_mending_nor_are_changed_by_it() {
 }
 
 #[test]
-fn an_index_whose_entries_are_megabytes_long_is_mended() {
+fn an_index_whose_entries_are_megabytes_long_is_rebuilt() {
     let launch = Launch::new();
     store(&launch.volume, "old", &with_wrong_index("", 34, 2 << 20, 3_040_001));
     assert_eq!(one::<i64>(&tallyguard_sqlite::open(&launch.volume, "old").unwrap(), FOUND), 34);
@@ -202,145 +205,38 @@ fn an_index_on_the_programs_stand_in_for_a_built_in_function_ends_up_as_that_com
 }
 
 #[test]
-fn no_query_uses_an_index_that_could_not_be_checked() {
-    let launch = Launch::new();
-    store(&launch.volume, "old", &with_wrong_index("", 300, 1, 3_040_001));
-    let db = tallyguard_sqlite::open(&launch.volume, "old").unwrap();
-    let upper = |it: &[ValueRef]| match String::column_result(it[0])?.to_uppercase() {
-        text if text == "0000007X" => Err(SqlErrorKind::Callback.because("one bad row")),
-        text => Ok(text),
-    };
-    db.create_scalar_function("upper", 1, true, upper).unwrap();
-    assert_refused(failure(&db, "SELECT 1 FROM t"), "one bad row");
-    let find = "SELECT count(*) FROM t WHERE v <> '0000007x' AND upper(v) = '0000008X'";
-    assert_eq!(one::<i64>(&db, find), 1);
-    db.execute_batch("DROP INDEX i; DELETE FROM t WHERE v = '0000007x'").unwrap();
-    db.execute_batch("CREATE INDEX i ON t (upper(v))").unwrap();
-    assert_eq!(one::<i64>(&db, FOUND), 299);
-}
-
-#[test]
-fn nor_a_unique_one_in_which_two_rows_now_have_the_same_key() {
-    let launch = Launch::new();
-    let clash = "CREATE TABLE u (v); CREATE UNIQUE INDEX j ON u (upper(v));
-        INSERT INTO u VALUES ('a'), ('A')";
-    store(&launch.volume, "old", &with_wrong_index(clash, 3, 20, 3_040_001));
-    let open = || tallyguard_sqlite::open(&launch.volume, "old").unwrap();
-    for db in &[open(), open()] {
-        assert_eq!(one::<i64>(db, "SELECT count(*) FROM u WHERE upper(v) = 'A'"), 2);
-        assert!(failure(db, "INSERT INTO u VALUES ('a')").is_constraint_violation());
-    }
-    open()
-        .execute_batch("DELETE FROM u WHERE v = 'a'; INSERT INTO u VALUES (NULL), (NULL)")
-        .unwrap();
-    assert_eq!(one::<i64>(&open(), "SELECT count(*) FROM u INDEXED BY j WHERE upper(v) = 'A'"), 1);
-    assert_intact(&open());
-}
-
-#[test]
-fn a_later_launch_avoids_that_one_too_and_needs_no_lock_for_it() {
-    let launch = Launch::new();
-    let clash = "CREATE TABLE u (v, c NOT NULL AS (upper(v))); CREATE UNIQUE INDEX j ON u (c);
-        INSERT INTO u VALUES ('a'), ('A')";
-    launch.db.restore(&with_wrong_index(clash, 3, 20, 3_040_001)).unwrap();
-    launch.db.execute_batch("BEGIN IMMEDIATE").unwrap();
-    let reader = launch.connect();
-    reader.busy_timeout(Duration::ZERO).unwrap();
-    assert_eq!(one::<i64>(&reader, "SELECT count(DISTINCT c) FROM u"), 1);
-    assert_eq!(one::<i64>(&launch.take_over(), "SELECT count(*) FROM u WHERE c = 'A'"), 2);
-}
-
-#[test]
-fn a_connection_that_lacks_an_old_indexs_function_does_not_search_by_its_other_terms() {
-    let launch = Launch::new();
-    let mut file = with_wrong_index(
-        "CREATE TABLE u (v); CREATE INDEX j ON u (upper(v), lower(v)); INSERT INTO u VALUES ('a')",
-        3,
-        20,
-        3_040_001,
-    );
-    let name = file.windows(5).position(|it| it == b"lower").unwrap();
-    file[name] = b'm';
-    launch.db.restore(&file).unwrap();
-    assert_eq!(one::<i64>(&launch.db, "SELECT count(*) FROM u WHERE upper(v) = 'A'"), 1);
-}
-
-#[test]
-fn a_sound_unique_column_is_searched_beside_an_index_that_is_avoided() {
-    let launch = Launch::new();
-    let schema = "CREATE TABLE u (v, c AS (v + 1) UNIQUE); CREATE INDEX j ON u (lower(v))";
-    let mut file = with_wrong_index(schema, 3, 20, 3_040_001);
-    let name = file.windows(5).position(|it| it == b"lower").unwrap();
-    file[name] = b'm';
-    launch.db.restore(&file).unwrap();
-    let plan = launch.db.run("EXPLAIN QUERY PLAN SELECT v FROM u WHERE c = 1", &[]).unwrap().values;
-    assert!(matches!(plan.get(0, 3), Some(ValueRef::Text(step)) if step.starts_with(b"SEARCH")));
-}
-
-#[test]
-fn so_is_one_beside_another_such_column_that_has_duplicates() {
-    let launch = Launch::new();
-    let schema = "CREATE TABLE u (v, c AS (v + 1) UNIQUE);
-        CREATE TABLE w (v, c AS (upper(v)) UNIQUE); INSERT INTO w VALUES ('a'), ('A')";
-    launch.db.restore(&with_wrong_index(schema, 3, 20, 3_040_001)).unwrap();
-    let is_scanned = |table: &str| {
-        let plan = format!("EXPLAIN QUERY PLAN SELECT v FROM {table} WHERE c = 1");
-        let plan = launch.db.run(&plan, &[]).unwrap().values;
-        matches!(plan.get(0, 3), Some(ValueRef::Text(step)) if step.starts_with(b"SCAN"))
-    };
-    assert_eq!(["u", "w"].map(is_scanned), [false, true]);
-    launch.db.execute_batch("BEGIN; ALTER TABLE u RENAME TO x; ALTER TABLE w RENAME TO u").unwrap();
-    assert!(is_scanned("u"));
-    launch.db.execute_batch("COMMIT").unwrap();
-    assert_eq!(["x", "u"].map(is_scanned), [false, true]);
-    launch.connect().execute_batch("DROP TABLE x; ALTER TABLE u RENAME TO x").unwrap();
-    assert_eq!(one::<i64>(&launch.db, "SELECT count(*) FROM x WHERE c = 'A'"), 2);
-}
-
-#[test]
-fn an_index_with_duplicates_outlasts_a_rename_and_the_deletion_of_either_row() {
-    let columns = [
-        "AS (upper(v)) NOT NULL UNIQUE",
-        "AS (upper(v)) UNIQUE NOT NULL",
-        "NOT NULL UNIQUE AS (upper(v))",
+fn a_sound_index_of_any_shape_is_not_written_and_a_wrong_one_is_rebuilt() {
+    let shapes = [
+        "(k, x REAL, v); CREATE INDEX j ON u (x, upper(v) DESC, k)",
+        "(k, x REAL, v, c REAL AS (x * 2), d AS (upper(v))); CREATE INDEX j ON u (c, d)",
+        "(k, x, v, c NOT NULL UNIQUE AS (upper(v) || k))",
+        "(k, x, v); CREATE INDEX j ON u (upper(v) COLLATE NOCASE)",
+        "(k, x, v); CREATE INDEX j ON u (k) WHERE upper(v) = v",
+        "(k, x, v); CREATE INDEX j ON u (k) WHERE upper(v) <> v",
+        "(k, x, v); CREATE UNIQUE INDEX j ON u (nullif(upper(v), v))",
+        "(k, x, v); CREATE INDEX j ON u (iif(upper(v) = v, 1, 1.0) || '', CAST(x AS REAL))",
+        "(k, x REAL, v, PRIMARY KEY (x DESC, k)) WITHOUT ROWID; CREATE INDEX j ON u (upper(v) > 'Z')",
     ];
-    for (column, gone) in columns.into_iter().flat_map(|it| [(it, "a"), (it, "A")]) {
-        let launch = Launch::new();
-        let clash = format!("CREATE TABLE u (v, c {column}); INSERT INTO u VALUES ('a'), ('A')");
-        launch.db.restore(&with_wrong_index(&clash, 3, 20, 3_040_001)).unwrap();
-        launch.db.execute_batch("ALTER TABLE u RENAME TO w").unwrap();
-        let found: i64 = one(&launch.db, "SELECT count(*) FROM w WHERE c = 'A'");
-        launch.db.execute("DELETE FROM w WHERE v = ?", [gone]).unwrap();
-        assert_eq!(
-            (found, one(&launch.take_over(), "PRAGMA integrity_check")),
-            (2, "ok".to_owned())
-        );
+    let rows =
+        "INSERT INTO u (k, x, v) VALUES (1, 1, 'b'), (2, 0.5, 'a'), (3, 1e15, 'c'), (4, 0, 'D');
+        ALTER TABLE u ADD COLUMN later REAL DEFAULT 1; CREATE INDEX l ON u (later, k + 1)";
+    for shape in shapes {
+        let schema = format!("CREATE TABLE u {shape}; {rows}");
+        let sound = plain_file(|plain| plain.execute_batch(&schema).unwrap());
+        let wrong = with_wrong_index(&schema, 1, 0, 3_040_001);
+        let wrong = through_plain(&wrong, |plain| plain.execute_batch("DROP TABLE t").unwrap());
+        for (file, is_written) in [(sound, false), (wrong, true)] {
+            let launch = Launch::new();
+            launch.db.restore(&file).unwrap();
+            let counter = launch.counter();
+            assert_intact(&launch.db);
+            assert_eq!(launch.counter() != counter, is_written, "{shape}");
+        }
     }
 }
 
 #[test]
-fn a_reader_that_connects_during_the_mending_does_not_hide_its_duplicates() {
-    let launch = Launch::new();
-    let clash = "CREATE TABLE u (v); CREATE UNIQUE INDEX j ON u (upper(v) COLLATE rtrim, lower(v));
-        INSERT INTO u VALUES ('a'), ('A')";
-    let mut file = with_wrong_index(clash, 3, 20, 3_040_001);
-    let name = file.windows(5).position(|it| it == b"lower").unwrap();
-    file[name] = b'm';
-    launch.db.restore(&file).unwrap();
-    launch.db.execute_batch("SELECT * FROM t").unwrap();
-    let volume = launch.volume.clone();
-    let compare = move |left: &str, right: &str| {
-        tallyguard_sqlite::open(&volume, NAME).unwrap().execute_batch("SELECT * FROM t").unwrap();
-        left.cmp(right)
-    };
-    launch.db.create_collation("rtrim", compare).unwrap();
-    launch.db.create_scalar_function("mower", 1, true, |_| Ok(0)).unwrap();
-    let find = "SELECT count(*) FROM u WHERE upper(v) COLLATE rtrim = 'A' AND mower(v) = 0";
-    assert_eq!(one::<i64>(&launch.db, find), 2);
-}
-
-#[test]
-fn a_look_at_a_mended_database_leaves_foreign_keys_deferred() {
+fn a_look_at_a_rebuilt_database_leaves_foreign_keys_deferred() {
     let launch = Launch::new();
     launch.db.restore(&with_wrong_index("", 3, 20, 3_040_001)).unwrap();
     launch.db.execute_batch("SELECT * FROM t; PRAGMA defer_foreign_keys = ON; BEGIN").unwrap();
@@ -348,22 +244,7 @@ fn a_look_at_a_mended_database_leaves_foreign_keys_deferred() {
 }
 
 #[test]
-fn a_reader_waits_for_no_writer_beside_an_index_whose_function_keeps_failing() {
-    let launch = Launch::new();
-    launch.db.restore(&with_wrong_index("", 3, 20, 3_040_001)).unwrap();
-    let [writer, reader] = [(); 2].map(|()| launch.connect());
-    for db in [&writer, &reader] {
-        let fail = |_: &[ValueRef]| Err::<i64, _>(SqlErrorKind::Callback.because("a bad row"));
-        db.create_scalar_function("upper", 1, true, fail).unwrap();
-        db.busy_timeout(Duration::ZERO).unwrap();
-    }
-    assert_refused(failure(&writer, "SELECT 1"), "a bad row");
-    writer.execute_batch("BEGIN IMMEDIATE").unwrap();
-    assert_eq!(one::<i64>(&reader, "SELECT count(*) FROM t"), 3);
-}
-
-#[test]
-fn no_limit_or_removed_function_keeps_an_index_from_being_mended() {
+fn no_limit_or_removed_function_keeps_an_index_from_being_rebuilt() {
     const EXPR_DEPTH: i32 = 3;
     let remove = |db: &Connection| {
         for (name, arity) in [("max", 1), ("min", 1), ("lower", 1), ("ifnull", 2), ("like", 2)] {
@@ -381,12 +262,11 @@ fn no_limit_or_removed_function_keeps_an_index_from_being_mended() {
 }
 
 #[test]
-fn queries_do_without_computed_indexes_that_cannot_be_listed() {
+fn nor_does_a_table_with_the_name_of_a_pragma() {
     let launch = Launch::new();
     let in_the_way = "CREATE TABLE pragma_index_list (v)";
     launch.db.restore(&with_wrong_index(in_the_way, 3, 20, 3_040_001)).unwrap();
-    let find = "SELECT count(*) FROM t WHERE upper(v) = printf('%07d%.*c', 1, 20, 'X')";
-    assert_eq!(one::<i64>(&launch.db, find), 1);
+    assert_eq!(one::<i64>(&launch.db, FOUND), 3);
 }
 
 /// Fails once this many bytes have been appended.
@@ -402,36 +282,69 @@ impl Disk for SmallDisk {
     }
 }
 
+/// Boots on a disk that fails after `room` bytes, and gives the outcome of the first statement.
+fn count_until_the_power_fails(
+    mesh: &MemoryMesh,
+    disk: &MemoryDisk,
+    room: i64,
+) -> Result<i64, Fate> {
+    let left = Arc::new(AtomicI64::new(i64::MAX));
+    let failing = SmallDisk(disk.clone(), left.clone());
+    let options = Options { timeout: PATIENT, ..Options::default() };
+    let volume = blocking::Volume::open(mesh.launch("v"), failing, mesh.link(), options).unwrap();
+    left.store(room, SeqCst);
+    let db = tallyguard_sqlite::open(volume.pipelined(), NAME).unwrap();
+    db.query_row(FOUND, [], |row| row.get(0)).map_err(|error| fate(&error))
+}
+
+/// Whether the database is still `file`, byte for byte but for its header's marks.
+pub fn is_unchanged(db: &Connection, file: &[u8]) -> bool {
+    db.serialize("main").unwrap()[100..] == file[100..]
+}
+
 #[test]
-fn an_index_that_no_transaction_could_rebuild_is_mended_through_a_crash_and_never_seen_halfway() {
+fn an_index_that_no_transaction_could_overwrite_is_rebuilt_through_a_crash_and_never_seen_halfway()
+{
     const ROWS: i64 = 80_000;
     let (mesh, disk) = (MemoryMesh::new(1), MemoryDisk::default());
-    store(&new_volume(&mesh, &disk), NAME, &with_wrong_index("", ROWS as usize, 900, 3_040_001));
-
-    let room = Arc::new(AtomicI64::new(i64::MAX));
-    let failing = SmallDisk(disk.clone(), room.clone());
-    let volume =
-        blocking::Volume::open(mesh.launch("v"), failing, mesh.link(), Options::default()).unwrap();
-    room.store(40 << 20, SeqCst);
-    let db = tallyguard_sqlite::open(volume.pipelined(), NAME).unwrap();
-    assert_eq!(fate(&failure(&db, FOUND)), (Code::Io, false, false));
-    drop((db, volume));
+    let file = with_wrong_index("", ROWS as usize, 900, 3_040_001);
+    store(&new_volume(&mesh, &disk), NAME, &file);
+    // Both are less than the new index, so its commit cannot have been reached.
+    for room in [4 << 20, 56 << 20] {
+        assert_eq!(count_until_the_power_fails(&mesh, &disk, room), Err((Code::Io, false, false)));
+        let db = tallyguard_sqlite::open(&new_volume(&mesh, &disk), NAME).unwrap();
+        assert!(is_unchanged(&db, &file), "a crash after {room} bytes");
+    }
 
     let volume = new_volume(&mesh, &disk);
-    let blocks = volume.scan(format!("sqlite/{NAME}\0\0")).wait().unwrap();
-    let mended = blocks.iter().filter(|(_, block)| contains(block, "XXXXXXXX")).count();
-    assert!((1000..15_000).contains(&mended), "the crash came after {mended} blocks");
-    drop(blocks);
     each(0..4, |_| {
         let db = tallyguard_sqlite::open(&volume, NAME).unwrap();
         db.busy_timeout(TIMEOUT).unwrap();
         assert_eq!(one::<i64>(&db, FOUND), ROWS);
     });
-    let db = tallyguard_sqlite::open(&volume, NAME).unwrap();
+    let db = tallyguard_sqlite::open(&new_volume(&mesh, &disk), NAME).unwrap();
     assert_intact(&db);
     let size = one::<usize>(&db, "SELECT sum(payload) FROM dbstat WHERE name = 'i'");
     assert!(
         size > tallyguard_sdk::limits::MAX_TRANSACTION,
         "one transaction could change {size} bytes"
     );
+}
+
+#[test]
+fn a_crash_anywhere_in_a_rebuild_in_place_leaves_the_old_index_or_the_new() {
+    let file = with_wrong_index("PRAGMA auto_vacuum = FULL", 2000, 100, 3_040_001);
+    let mut outcomes = Vec::new();
+    for room in (0..10).map(|step| 1 << (3 * step)) {
+        let (mesh, disk) = (MemoryMesh::new(1), MemoryDisk::default());
+        store(&new_volume(&mesh, &disk), NAME, &file);
+        outcomes.push(count_until_the_power_fails(&mesh, &disk, room));
+        let db = tallyguard_sqlite::open(&new_volume(&mesh, &disk), NAME).unwrap();
+        if !is_unchanged(&db, &file) {
+            assert_holds(&db.serialize("main").unwrap(), FOUND, 2000);
+        }
+        assert_eq!(one::<i64>(&db, FOUND), 2000);
+    }
+    outcomes.dedup();
+    assert_eq!(outcomes, [Err((Code::Io, false, false)), Ok(2000)]);
 }
