@@ -1,5 +1,7 @@
 # Damage under an owner
 
+This was release 0.6. [Healing](healing.md) has replaced it.
+
 An owner must ack nothing once its files can no longer boot. A closed file's change time shows any write. A log's does not, since the owner's own appends move it.
 The first fix asked fanotify who wrote, and assumed the best where it got no answer: under a limited key, in a container, and past 128 programs of a user.
 X102, X303, X307, X330 and X350 all came from that mechanism.

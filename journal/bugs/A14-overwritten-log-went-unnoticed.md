@@ -14,7 +14,7 @@ later checkpoint, even an empty one.
 with the code that checked the open log. A file that went between the boot's read and its sync counts as lost. Only a whole
 checkpoint that the boot found unfinished excuses a lost file.
 
-**Tests.** In `crates/sdk/tests/volume/real_io.rs`: `no_write_is_acked_once_a_backup_has_overwritten_an_earlier_launchs_log`,
+**Tests.** In `crates/sdk/tests/volume/real_io.rs`: `an_owner_heals_once_a_backup_has_overwritten_an_earlier_launchs_log`,
 `a_checkpoint_that_is_partial_or_that_no_record_names_excuses_no_lost_file` and
 `nothing_rests_on_a_file_that_changed_between_the_boots_read_and_its_sync`.
 

@@ -11,7 +11,7 @@ Found by: a review of the known limits, by reading. It is in release 0.5.
 **Fix.** A standby rereads everything before it claims. A key-value owner keeps each needed file's hash and change time, and syncs and rereads a file whose time another has moved.
 The bare API [does the same](X101-a-bare-owner-missed-cp-a.md) once a file's maker has closed it.
 
-**Tests.** `no_write_is_acked_once_the_next_boot_would_not_find_the_files` in `crates/sdk/tests/volume/real_io.rs`, and `nothing_is_acked_after_damage_to_the_middle_of_a_closed_file` in `crates/sdk/tests/damage/main.rs`.
+**Tests.** `an_owner_heals_its_files_before_it_acks_a_write_or_closes` in `crates/sdk/tests/volume/real_io.rs`, and `nothing_is_acked_after_damage_to_the_middle_of_a_closed_file` in `crates/sdk/tests/damage/main.rs`.
 
 **Cost.** Every byte written is hashed once more, and an append makes two more `stat` calls, and one for each file. On a crowded machine a lone write's median was 2.6 to 5.0 ms, against 3.2 to 4.9 ms
 for 0.5, in six runs each. A hard link or `chmod` costs an owner one read of that file.

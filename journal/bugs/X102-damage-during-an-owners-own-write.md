@@ -1,6 +1,6 @@
 # A busy key-value owner takes damage that comes during its own write to a log for that write, and acks on
 
-Status: fixed
+Status: fixed. Since release 0.7 the owner [heals](../healing.md) instead, and the fix and the tests below are gone.
 
 Found by: the tester of the fixes to boots and verifiers. It is what K108 leaves in the store. Release 0.5 never looked.
 

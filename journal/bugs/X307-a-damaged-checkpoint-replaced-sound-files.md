@@ -10,6 +10,6 @@ Found by: the tester of the fixes to takeovers. It was a rest of X102.
 
 **Fix.** A checkpoint is always read through before the files that it replaces are removed.
 
-**Test.** `no_file_is_removed_for_a_checkpoint_with_damage_that_was_not_reported` in `crates/sdk/src/os/directory.rs`.
+**Test.** `no_file_is_removed_for_a_checkpoint_with_damage_that_an_append_hid` in `crates/sdk/src/os/directory.rs`.
 
 **Cost.** One more read and hash of each checkpoint.

@@ -1,6 +1,6 @@
 # With fanotify, a bare owner acked on after damage through a mapping, or beneath an overlay
 
-Status: partly fixed (open if an append of the owner's own hides the damage)
+Status: fixed for a key-value volume, which heals. With one copy, damage that is not healed in time is a detected loss.
 
 Found by: the tester of the fixes to damage. It is in release 0.5.
 
@@ -14,5 +14,8 @@ Found by: the tester of the fixes to damage. It is in release 0.5.
 
 **Cost.** One more `statx` for each open log and draft.
 
-**What is left.** Such damage during a draft, or in a program that appends before it begins its draft, or during the store's own write. Neither a time nor a report shows it, so only
-reading every log at every write would. `known_issue_damage_that_is_not_reported_stops_the_very_next_write` in `crates/sdk/src/os/directory.rs` shows it.
+**What was left.** Such damage during a draft, or in a program that appends before it begins its draft, or during the store's own write. Neither a time nor a report shows it, so only
+reading every log at every write would. And a key-value owner that did notice damage ended, and lost a volume that its memory still had.
+
+**Release 0.7.** The promise to ack nothing after damage went, with fanotify and the first test above. A key-value owner [heals](../healing.md). A bare owner has no copy to heal from, so it ends
+once the cheap checks find the damage. `crates/cli/tests/cluster/healing.rs` plays the samples `kv` and `sql`, and the loss.
