@@ -97,6 +97,11 @@ impl Cell {
         self.dir.join("confirmation.json")
     }
 
+    /// An empty file, once an order may have left the cell fewer voters than it was defined with.
+    pub(crate) fn shrunk_path(&self) -> PathBuf {
+        self.dir.join("shrunk")
+    }
+
     pub fn node_manifest_path(&self) -> PathBuf {
         self.dir.join("node.manifest")
     }

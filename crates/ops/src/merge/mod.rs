@@ -367,6 +367,8 @@ impl Merge {
         let (name, manifest) = (&ours.name, theirs.node_manifest_path());
         let what = format!("the node manifest of cell {name}");
         self.take_file(what, &manifest, ours.node_manifest_path())?;
+        let what = format!("the note that cell {name} has shrunk");
+        self.take_file(what, &theirs.shrunk_path(), ours.shrunk_path())?;
         if self.is_trusted {
             self.unfinished_names(ours, theirs)?;
         }

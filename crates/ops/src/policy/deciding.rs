@@ -4,6 +4,7 @@
 //! failure is `Unavailable`, and leaves the order's note in the mesh directory.
 
 use crate::asking::leader::Leader;
+use crate::files::document::replace_file;
 use crate::policy::order_checks::{self, NotSent, reason_to_wait};
 use crate::policy::unfiled;
 use crate::records::floor_notes::{self, FloorEvent};
@@ -165,6 +166,9 @@ fn decide(
     let unanswered = if order.sequence < view.next_order { Fate::Forgotten } else { Fate::Open };
     if unanswered == Fate::Open {
         unanswered::note(&cell, order)?;
+        if matches!(order.action, Action::SetVoters(count) if count < cell.rules()?.voters) {
+            replace_file(&cell.shrunk_path(), &[], false)?;
+        }
         if FloorLevels::of(&order.action).is_some() {
             floor_notes::add(&cell, &order.action, FloorEvent::Sent(order.clone()), true)?;
         }

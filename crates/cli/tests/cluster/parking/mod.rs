@@ -168,11 +168,23 @@ fn a_thread_that_is_sent_sigabrt_goes_on() {
 }
 
 #[test]
+fn a_cell_that_has_shrunk_is_not_said_to_have_restarted_beside_parked_voters() {
+    shrink_and_park_most_voters(|_| {});
+}
+
+#[test]
 #[should_panic(expected = "two voters of three are parked")]
-fn known_issue_a_cell_that_has_shrunk_is_not_said_to_have_restarted_beside_parked_voters() {
+fn known_issue_nor_by_a_mesh_directory_that_missed_the_shrinking() {
+    shrink_and_park_most_voters(|mesh| {
+        std::fs::remove_file(mesh.local.dir().cells()[0].dir.join("shrunk")).unwrap()
+    });
+}
+
+fn shrink_and_park_most_voters(after_the_order: fn(&Local)) {
     let mesh = Local::start(|_| {});
     all_can_park(&mesh);
     run(&mut mesh.command(&["order", "voters", "3", "--yes", "--timeout=120"])).ok();
+    after_the_order(&mesh);
     let states = column(&all_can_park(&mesh), "state");
     let mut nodes = Vec::from_iter(mesh.local.nodes().iter().zip(states));
     nodes.sort_by_key(|(_, state)| state != "voter");

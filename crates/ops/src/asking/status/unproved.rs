@@ -97,6 +97,7 @@ pub(super) struct SeatReports {
     restarted: usize,
     voters: VoterCount,
     defined_voters: usize,
+    may_have_shrunk: bool,
     /// How many survivors the parked voters would not count.
     replaced: usize,
     /// Some node says that the running and parked voters are a majority.
@@ -127,6 +128,7 @@ impl SeatReports {
             unlisted: UnlistedSeats::shown_by(cell, id, nodes()),
             voters: VoterCount::of(cell, nodes()),
             defined_voters: cell.rules().map_or(VOTER_COUNTS[0], |rules| rules.voters).into(),
+            may_have_shrunk: cell.shrunk_path().exists(),
             is_said_to_resume: nodes().any(|node| node.parking.is_some_and(|it| it.can_resume)),
             is_founded: id.is_some(),
             has_another_identity: nodes().any(|node| node.cell.is_some() && node.cell != id),
@@ -170,7 +172,8 @@ impl SeatReports {
     /// A firewall also refuses, and those that have restarted may be spares.
     fn may_hide_a_majority(&self) -> bool {
         let unseen = self.possible_members() + self.count(&[Refuses]);
-        2 * unseen > self.defined_voters && self.count(&[Survivor]) == 0
+        let voters = if self.may_have_shrunk { self.voters.least } else { self.defined_voters };
+        2 * unseen > voters && self.count(&[Survivor]) == 0
     }
 
     pub fn claim_a_majority(&self) -> bool {
