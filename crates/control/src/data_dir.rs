@@ -67,15 +67,17 @@ pub fn free(dir: &Dir) -> io::Result<u64> {
 /// Makes a member's end file durable. It allocates only if the disk is full, or it fails.
 pub fn store_end(dir: &Dir, name: &str, sealed: &[u8]) -> io::Result<()> {
     let names = dir.prepare_sync()?;
-    let fill = |mut file: File| file.write_all(sealed).and_then(|()| file.sync_data());
-    match dir.create(name).and_then(fill) {
+    let fill = |mut file: File, bytes: &[u8]| file.write_all(bytes).and_then(|()| file.sync_data());
+    match dir.create(name).and_then(|file| fill(file, sealed)) {
         Err(why) if matches!(why.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
             let member = name.rsplit_once('-').map_or(name, |(member, _)| member);
             let is_marker = |it: &String| it.starts_with(member) && it.ends_with(OWNER);
             let marker = dir.list()?.into_iter().find(is_marker).ok_or(why)?;
             dir.remove_if_present(name)?;
-            fill(dir.open_to_rewrite(&marker)?)?;
-            linkat(dir, marker, dir, name, AtFlags::empty())?;
+            // The directory may have no room for the name, so the marker holds that too.
+            fill(dir.open_to_rewrite(&marker)?, &[sealed, name.as_bytes()].concat())?;
+            // Release 0.5 finds the file only by its name.
+            linkat(dir, marker, dir, name, AtFlags::empty()).ok();
         }
         stored => stored?,
     }

@@ -10,6 +10,7 @@ use tallyguard_protocol::wire::LOG_END;
 
 /// A length byte, an encoding padded with zeros, and a tag.
 pub type SealedEnd = [u8; 160 + TAG_LEN];
+const MAX_NAME: u64 = 255;
 
 /// Made ahead, since a stopping node cannot allocate. Each launch has its own name, and so its own key.
 pub struct EndSealer {
@@ -55,12 +56,18 @@ impl EndSealer {
 
 /// What the member's end file names, if it has one that opens. A power cut may have torn it.
 pub fn read_end(dir: &Dir, keys: &LogKeys) -> io::Result<Option<SyncedLog>> {
-    let open = |name: LogFileName| {
-        let mut sealed: SealedEnd = [0; _];
-        dir.open(&name.to_string()).and_then(|mut file| file.read_exact(&mut sealed)).ok()?;
+    let is_a = |kind, name: &LogFileName| *name == keys.name(kind, name.number);
+    let open = |mut name: LogFileName| {
+        let (mut sealed, mut file): (SealedEnd, _) = ([0; _], dir.open(&name.to_string()).ok()?);
+        file.read_exact(&mut sealed).ok()?;
+        // On a full disk the marker holds the file, and then the file's name.
+        if name.kind == LogFileKind::Owner {
+            let rest = io::read_to_string(file.take(MAX_NAME)).ok()?;
+            name = LogFileName::parse(&rest).filter(|it| is_a(LogFileKind::End, it))?;
+        }
         let text = keys.end_cipher(name).open(BlockNumber(0, 0), &mut sealed)?;
         LOG_END.decode(text[1..].get(..text[0].into())?).ok()
     };
-    let is_end = |name: &LogFileName| *name == keys.name(LogFileKind::End, name.number);
-    Ok(LogFileName::list(dir)?.into_iter().filter(is_end).find_map(open))
+    let may_hold_it = |it: &_| is_a(LogFileKind::End, it) || is_a(LogFileKind::Owner, it);
+    Ok(LogFileName::list(dir)?.into_iter().filter(may_hold_it).find_map(open))
 }

@@ -113,6 +113,16 @@ fn an_end_file_opens_only_whole_and_for_its_member() {
     assert_eq!(read_end(&log.dir, &log.keys).unwrap(), None);
 }
 
+#[test]
+fn an_end_that_a_full_disk_has_left_in_the_marker_is_found() {
+    let log = Written::honest();
+    let sealer = EndSealer::new(&log.keys.clone().at_hop(3));
+    let stored = [&sealer.seal(log.noted()), sealer.name.as_bytes()].concat();
+    assert_eq!(read_end(&log.dir, &log.keys).unwrap(), None);
+    fs::write(log.path(LogFileKind::Owner, 0), stored).unwrap();
+    assert_eq!(read_end(&log.dir, &log.keys).unwrap(), Some(log.noted()));
+}
+
 /// A launch that has resumed a member with only a checkpoint, and has yet to write.
 fn resumed() -> Written {
     let (parked, scratch) = (Written::honest(), tempfile::tempdir().unwrap());
