@@ -60,6 +60,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Parking in the core](parking.md) | When does a launch resume a member, and which of its bugs does the simulator catch? |
 | | [A seat that must run two voters](second-launches.md) | What does a cell do if it needs both the old and the new member of one seat? |
 | | [The directories that a waiting node has left](left-directories.md) | Who remembers an old disk until its log is deleted? |
+| | [One home for each member](one-home.md) | Where may a parked member resume, and when must a node stop acking? |
 | | [What a member knows](what-a-member-knows.md) | What must a resume keep, and how is a new field kept from being forgotten? |
 | | [Handing over a baton](hand-over.md) | How does no pause, late message or stop lose a baton, with keepers that cannot change? |
 | | [Judging a rollout](judging-a-rollout.md) | How does a tool know that a node runs what it was given, and which tools take silence for a stop? |

@@ -1,5 +1,7 @@
 # The directories that a waiting node has left
 
+Release 0.7 deleted this mechanism, for [one home for each member](one-home.md).
+
 ## The problem
 
 A node that waits to resume may be given a copy of its disk. If it acks there, the old disk holds a whole log that lacks those writes (X152). It cannot delete that log before it has the baton and a new

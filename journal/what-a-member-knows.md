@@ -91,8 +91,9 @@ recovery may rely on it.
 | Fields | After a resume |
 |---|---|
 | `note` | See below. |
-| `dir` | The launch must find the noted log in its own. If that is changed after the log was read, it counts as left. |
-| `left` | Cannot be kept, since these are open directories. So a node that has left one does not park. The supervisor names those that were left before the resume to each launch. |
+| `dir` | The launch must find the noted log in its own, which the member's `.home` file must name. If that is changed after the log was read, it counts as left. |
+| `left` | Cannot be kept, since these are open directories. So a node that has left one does not park. |
+| `moves` | Counts this launch's changes of directory, from 0 |
 | `keys`, `unused` | Numbers of files and frames start with the hop, so no nonce repeats. |
 | `layout` | Always blocks |
 | `marker`, `sizes`, `tell` | The same in every launch |

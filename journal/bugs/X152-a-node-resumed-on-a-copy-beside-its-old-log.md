@@ -16,3 +16,5 @@ Found by: the tester of the fix of X70
 **Still so.** No node can know of a copy that was made while none ran. The old disk is then a clone, which only [marks](../marks.md) expose.
 
 **What its tester tried.** Its script, a move to a copy and back, and a read-only old disk, which found X220.
+
+**Since 0.7.** The lists of left directories are gone, and so are the tests named above. [A parked member resumes only in its own directory](../one-home.md), which `crates/cli/tests/cluster/parking/copies.rs` tests.

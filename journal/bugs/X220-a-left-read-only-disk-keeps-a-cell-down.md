@@ -1,6 +1,6 @@
 # A parked cell stays down if the disk that a waiting node has left is read-only
 
-Status: partly fixed (the node must be restarted without the old disk, but no root key is needed)
+Status: fixed
 
 Found by: the last tester of the fixes. The fix of X152 caused it.
 
@@ -23,3 +23,5 @@ acked writes in silence. Only the operator can know that the old disk will not c
 The tester's script never unmounts the old disk, so it still fails. In a copy that unmounts it before the restart, the cell then serves.
 
 **What its tester tried.** Beside a dead old disk the node acked nothing. After an unmount and a restart, the cell served.
+
+**Since 0.7.** The lists of left directories are gone, and so are the tests named above. [A parked member resumes only in its own directory](../one-home.md), which `crates/cli/tests/cluster/parking/copies.rs` tests.

@@ -18,3 +18,5 @@ Found by: a tester of parking
 **Not built.** Deleting the old log as soon as the copy is checked. A waiting node has no memory to write out again, so an operator who then dropped the copy would lose the member.
 
 **What its tester tried.** 13 rounds of copies, stops, kills and crashes under writes left no old checkpoint. It found X310 and X313.
+
+**Since 0.7.** The lists of left directories are gone, and so are the tests named above. [A parked member resumes only in its own directory](../one-home.md), which `crates/cli/tests/cluster/parking/copies.rs` tests.

@@ -15,3 +15,5 @@ Found by: the tester of the fix of X233
 
 **Still so.** A disk that is changed while no node runs is on no list, as in X152. The manual now asks to empty the old disk after any copy. The keeper's supervisor lives as long as the baton, and could keep the list
 for that case too. That was not tried.
+
+**Since 0.7.** The lists of left directories are gone, and so are the tests named above. [A parked member resumes only in its own directory](../one-home.md), which `crates/cli/tests/cluster/parking/copies.rs` tests.

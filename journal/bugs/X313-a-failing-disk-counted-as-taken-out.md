@@ -16,3 +16,5 @@ Found by: the tester of the fix of X233
 **What its tester tried.** Beside an XFS or ext4 that had shut down, nothing was acked after a restart. With the XFS unmounted the cell resumed. It found X343 and X344.
 
 **Later.** The launch is no longer refused, since one that joins anew needs no old disk. One that resumes reports `old_log`.
+
+**Since 0.7.** The lists of left directories are gone, and so are the tests named above. [A parked member resumes only in its own directory](../one-home.md), which `crates/cli/tests/cluster/parking/copies.rs` tests.

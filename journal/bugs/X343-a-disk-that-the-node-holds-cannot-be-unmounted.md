@@ -17,3 +17,5 @@ The node goes on once it has deleted the log, or is restarted without that disk.
 **What failed.** The first fix only changed the advice.
 
 **What its tester tried.** A left ext4 disk that had turned read-only could be unmounted beside the running node. The node acked nothing meanwhile, and deleted its log once the disk was back. A paused supervisor only delayed it. Going by the path caused X465 and X466.
+
+**Since 0.7.** The lists of left directories are gone, and so are the tests named above. [A parked member resumes only in its own directory](../one-home.md), which `crates/cli/tests/cluster/parking/copies.rs` tests.

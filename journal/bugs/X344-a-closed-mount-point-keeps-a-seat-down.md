@@ -16,3 +16,5 @@ Found by: the tester of the fix of X313, which caused it
 **What failed.** The first fix only changed the advice.
 
 **What its tester tried.** It was only read.
+
+**Since 0.7.** The lists of left directories are gone, and so are the tests named above. [A parked member resumes only in its own directory](../one-home.md), which `crates/cli/tests/cluster/parking/copies.rs` tests.

@@ -1,6 +1,6 @@
 # A full new disk and a restart forgot the disk that was left
 
-Status: partly fixed
+Status: fixed
 Found by: the tester of the fixes to nodes
 
 **How it showed.** A waiting node got a copy on a disk with no free block. After a restart it acked beside its old log.
@@ -13,4 +13,4 @@ Found by: the tester of the fixes to nodes
 
 **Cost.** A full ext4 may lack room for the attribute too. The node then stays on its old disk, and a restart is a change of disks while no node runs, after which the operator must empty the old one. No test covers that.
 
-**Undone.** 14f66bbc has a fix and its test. It was taken out of release 0.6, since no tester had tried it.
+**Since 0.7.** The lists of left directories are gone, and so are the tests named above. [A parked member resumes only in its own directory](../one-home.md), which `crates/cli/tests/cluster/parking/copies.rs` tests.

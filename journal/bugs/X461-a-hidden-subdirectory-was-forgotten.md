@@ -12,3 +12,5 @@ Found by: the tester of the fixes to nodes
 **Test.** `a_directory_that_a_mount_hides_is_not_taken_for_that_mount`, in `crates/supervisor/src/left_dirs.rs`.
 
 **Cost.** As for Y80.
+
+**Since 0.7.** The lists of left directories are gone, and so are the tests named above. [A parked member resumes only in its own directory](../one-home.md), which `crates/cli/tests/cluster/parking/copies.rs` tests.

@@ -12,3 +12,5 @@ Found by: the tester of the fixes to nodes
 **Test.** `a_deleted_directory_has_no_log_but_a_replaced_one_is_out_of_reach`, in `crates/supervisor/src/lender.rs`.
 
 **Cost.** None.
+
+**Since 0.7.** The lists of left directories are gone, and so are the tests named above. [A parked member resumes only in its own directory](../one-home.md), which `crates/cli/tests/cluster/parking/copies.rs` tests.

@@ -17,3 +17,5 @@ caused it.
 
 **What its tester tried.** The first script, a link with no restart, and a link in place of the parent all serve. A link to another
 directory does not (X541).
+
+**Since 0.7.** The lists of left directories are gone, and so are the tests named above. [A parked member resumes only in its own directory](../one-home.md), which `crates/cli/tests/cluster/parking/copies.rs` tests.

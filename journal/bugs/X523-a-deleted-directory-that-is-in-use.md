@@ -1,6 +1,6 @@
 # A node stays in `old_log` while a process is in the deleted directory
 
-Status: open
+Status: fixed
 
 Found by: the tester of the mends to left directories and hooks.
 
@@ -8,8 +8,8 @@ Found by: the tester of the mends to left directories and hooks.
 
 **Cause.** By reading, inotify reports the deletion only when the last reference goes.
 
-**Fix.** None yet.
+**Fix.** None in 0.6.
 
 **Test.** None in the project. The finder's script shows it.
 
-**Undone.** 14f66bbc has a fix and its test. It was taken out of release 0.6, since no tester had tried it.
+**Since 0.7.** The lists of left directories are gone, and so are the tests named above. [A parked member resumes only in its own directory](../one-home.md), which `crates/cli/tests/cluster/parking/copies.rs` tests.

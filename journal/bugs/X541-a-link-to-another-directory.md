@@ -1,6 +1,6 @@
 # A link from a left path to another directory keeps a node in `old_log`
 
-Status: open
+Status: fixed
 
 Found by: the tester of the last three fixes.
 
@@ -8,8 +8,8 @@ Found by: the tester of the last three fixes.
 
 **Cause.** By reading, a linked path leaves the list only if it leads to the data directory itself.
 
-**Fix.** None yet. To try: drop it if its target has no log.
+**Fix.** None in 0.6. To try: drop it if its target has no log.
 
 **Test.** None in the project. The finder's script shows it.
 
-**Undone.** 14f66bbc has a fix and its test. It was taken out of release 0.6, since no tester had tried it.
+**Since 0.7.** The lists of left directories are gone, and so are the tests named above. [A parked member resumes only in its own directory](../one-home.md), which `crates/cli/tests/cluster/parking/copies.rs` tests.

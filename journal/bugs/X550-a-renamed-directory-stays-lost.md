@@ -1,13 +1,14 @@
-# A node stays `lost` though a link leads to its renamed directory
+# A node stayed `lost` though a link led to its renamed directory
 
-Status: open
+Status: fixed
+Found by: the tester of the core. Release 0.5 has it.
 
-Found by: the tester of the core.
+**How it showed.** After `mv data moved; ln -s moved data` on a majority, the cell acked nothing. A restart of those nodes then closed it.
 
-**How it showed.** On a majority the cell acked nothing, and SIGTERM then closed it. Release 0.5 has it too.
+**Cause.** The log checks its directory by name. The supervisor and the node's caretaker went only by inode, so the log never got the new name.
 
-**Cause.** The log checks its directory by name, but the supervisor follows only a change of inode.
+**Fix.** A new name is a move like any other, except that the node keeps its lock and no directory counts as left. A launch that waits to resume takes the new name too.
 
-**Test.** None in the project.
+**Tests.** `nodes_go_on_in_their_directories_once_a_link_leads_to_the_new_names` and `so_does_a_launch_that_waits_to_resume`, in `crates/cli/tests/cluster/parking/data_paths.rs`.
 
-**Undone.** 50daee0b has a fix and its test. It was taken out of release 0.6, since no tester had tried it.
+**Cost.** One checkpoint. The supervisor looks four times a second, so it misses a directory that is renamed just as it is handed over, and is back before the next look. Another rename mends that.

@@ -1,13 +1,14 @@
-# Nothing warns of a data path that leads nowhere
+# Nothing warned of a data path that led nowhere
 
-Status: open
+Status: fixed
+Found by: the tester of the core. Release 0.5 has it.
 
-Found by: the tester of the core.
+**How it showed.** The data directory's link was pointed at a missing directory. The node went on acking on its old disk, said that it could restart, and could not.
 
-**How it showed.** The path was linked to a missing directory, and the node could not restart. Release 0.5 has it too.
+**Cause.** The check of the next launch left out the data directory.
 
-**Cause.** The check for obstacles to a restart does not open that path.
+**Fix.** It fails if the path does not open, unless a launch would make the directory. The node also [acks nothing meanwhile](../one-home.md).
 
-**Test.** None in the project.
+**Test.** `a_data_path_that_leads_nowhere_is_an_obstacle_to_a_restart`, in `crates/cli/tests/cluster/parking/data_paths.rs`.
 
-**Undone.** e70bbecd has a fix and its test. It was taken out of release 0.6, since no tester had tried it.
+**Cost.** The obstacle's code is `mesh_directory`, since nodes and tools of 0.5 could not read a new one. Its words name both causes, and the supervisor's log says which it is.

@@ -15,3 +15,5 @@ does not outlast a reboot, a recovery takes that log, as in X233.
 **Cost.** After such a restart, the operator must empty the hidden directory. With no restart, the node does that.
 
 **What its tester tried.** A mount over the data directory and a restart give `old_log`, though the advice of `status` does not fit. A log in a subdirectory of the mount point is still forgotten (X461).
+
+**Since 0.7.** The lists of left directories are gone, and so are the tests named above. [A parked member resumes only in its own directory](../one-home.md), which `crates/cli/tests/cluster/parking/copies.rs` tests.

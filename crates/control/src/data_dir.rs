@@ -16,8 +16,8 @@ pub const CHECKPOINT: &str = "checkpoint";
 pub const OWNER: &str = "owner";
 /// A log has a segment and its successor before its first vote.
 const FIRST_SEGMENTS: u64 = 2;
-/// Those, a launch's two markers and its checkpoint.
-const FIRST_FILES: u64 = FIRST_SEGMENTS + 3;
+/// Those, a launch's two markers, its `.home` file and its checkpoint.
+const FIRST_FILES: u64 = FIRST_SEGMENTS + 4;
 
 /// Fails unless a node could start a log in `dir`. It writes nothing.
 pub fn check_writable(dir: &Dir) -> io::Result<()> {

@@ -6,5 +6,6 @@
 
 pub mod admin_client;
 pub mod data_dir;
+pub mod home;
 pub mod keeper;
 pub mod settings;

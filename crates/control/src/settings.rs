@@ -76,6 +76,9 @@ pub struct Listening {
     /// The same for [`Instruction::NoKeeper`] or any later instruction, and a node of release 0.5.
     #[serde(default)]
     pub awaits_keeper: bool,
+    /// The same for [`Instruction::PathLeadsElsewhere`], and a node of release 0.6.
+    #[serde(default)]
+    pub heeds_path: bool,
 }
 
 /// The bytes by which an image shows that its node reads this level. Up to level 3 none did.
@@ -101,16 +104,15 @@ pub enum Instruction {
     LinkToKeeper,
     /// No keeper listens on this machine. It is only passed on.
     NoKeeper,
-    /// The seat has left logs in this directory. If the node resumes a member, it acks nothing until it
-    /// has deleted that member's log there. The next message carries a socket, on which each empty
-    /// message gets a [`LeftAnswer`].
+    /// Only a supervisor of release 0.6 sends it, once the seat has left logs in this directory. The
+    /// next message carries a socket, which is dropped.
     LeftDirectory(String),
     /// The host acts on [`WANTS_SECOND`], as one of release 0.5 does not.
     LaunchesSecond,
+    /// The data path no longer leads to the node's directory. The node acks nothing until it has
+    /// followed the next [`Self::ChangeDirectory`], which may bring the same directory.
+    PathLeadsElsewhere,
 }
-
-/// Whether a left directory still exists, or why it is out of reach. If it does, the next message carries it.
-pub type LeftAnswer = Result<bool, String>;
 
 /// What a node sends on that socket.
 pub type Notice = [u8; 7];

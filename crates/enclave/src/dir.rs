@@ -142,6 +142,16 @@ impl Dir {
         &self.0.path
     }
 
+    /// Whether both are one directory, though it may have been opened under two names.
+    pub fn is(&self, other: &Self) -> bool {
+        self.0.id == other.0.id
+    }
+
+    /// The same, under one name. [`Self::check_in_place`] fails for a name that it has lost.
+    pub fn is_named_as(&self, other: &Self) -> bool {
+        self.is(other) && self.path() == other.path()
+    }
+
     /// Takes the directory for this process alone. Fails with `ResourceBusy` if another has it.
     pub fn lock(&self) -> io::Result<DirLock> {
         let held = rustix::fs::openat(self, ".", DIRECTORY, Mode::empty())?;

@@ -346,7 +346,7 @@ impl ResumableLog {
         RecordCache::new(self.state.rows.clone())
     }
 
-    pub(crate) fn is_readable_at(&self, level: u8) -> bool {
+    pub fn is_readable_at(&self, level: u8) -> bool {
         self.state.level <= level && self.tail.iter().all(|entry| entry.is_readable_at(level))
     }
 }

@@ -1,7 +1,6 @@
 //! What other threads tell the core.
 
 use crate::keeper_link::KeeperLink;
-use crate::log::OldDir;
 use crate::peers::NewLink;
 use std::io;
 use std::sync::Arc;
@@ -56,23 +55,30 @@ pub struct AdminCall {
     pub from: ReturnAddress,
 }
 
+/// Numbers what the host has said of its data path, from 1.
+pub type PathChange = u64;
+
 /// What the disk's threads tell the core.
 pub enum DiskEvent {
     Synced {
         sequence_number: u64,
         took: Duration,
+        /// How often the log had moved by then.
+        moves: u64,
     },
     Failed(io::Error),
     WantsCheckpoint,
     Working,
-    /// The host has handed over another directory, and this node has locked it.
+    /// The data path may no longer lead to the node's directory.
+    PathChanged(PathChange),
+    /// The host has handed over another directory or another name, and this node has locked it.
     Moved {
         to: Dir,
-        /// The last one, unless it is known to hold no log.
-        left: Option<Dir>,
     },
-    /// The seat has left this directory, or is about to.
-    WasLeft(OldDir),
+    /// The node has the directory that the path led to at that change.
+    Followed(PathChange),
+    /// The seat has left a directory that may hold a log, or is about to.
+    LeftALog,
 }
 
 /// What the threads that deal with the keeper tell the core. All that is said of one link comes

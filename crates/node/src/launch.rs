@@ -240,6 +240,7 @@ fn open_ports(wanted: Addresses) -> Result<[TcpListener; 3], LaunchFailure> {
             listening,
             voids_old_logs: true,
             awaits_keeper: true,
+            heeds_path: true,
             learns_addresses: true,
             parks: true
         })?

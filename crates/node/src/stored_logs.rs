@@ -145,7 +145,9 @@ pub fn later_identities(dir: &Dir, cell: &CellCertificate) -> io::Result<Vec<Lat
     let unwritten: HashSet<_> = unwritten.map(|it| (it.cell, it.member)).collect();
     // Markers and records come before the first checkpoint, and are no log without it.
     let logs = files.iter().filter(|file| match file.kind {
-        LogFileKind::Owner | LogFileKind::Starting | LogFileKind::Records => false,
+        LogFileKind::Owner | LogFileKind::Home | LogFileKind::Starting | LogFileKind::Records => {
+            false
+        }
         _ => !(unwritten.contains(&(file.cell, file.member)) && is_empty(file)),
     });
     let later: BTreeSet<_> = logs.filter_map(|file| file.cell.after(old)).collect();

@@ -146,7 +146,10 @@ pub enum RestartObstacle {
 impl std::fmt::Display for RestartObstacle {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         let why = match self {
-            Self::MeshDirectory => "its mesh directory lacks a valid config or the current charter",
+            Self::MeshDirectory => {
+                "its mesh directory lacks a valid config or the current charter, or its data \
+                 directory cannot be opened"
+            }
             Self::Manifest => {
                 "its manifest does not match its binary or its cell, or is too old for it"
             }

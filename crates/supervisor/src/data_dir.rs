@@ -1,12 +1,11 @@
 //! A node's data directory, as its host looks after it.
 
-use crate::left_dirs::{LeftDir, LeftDirs, Loan};
 use anyhow::{Context, Result};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use tallyguard_control::data_dir::lack_of_room;
-use tallyguard_enclave::{Dir, FileId};
+use tallyguard_enclave::Dir;
 use tallyguard_ops::files::document::parent;
 
 /// Makes the directory if it is missing. Its parent must exist, so that a disk that is not mounted
@@ -20,6 +19,19 @@ pub(crate) fn open(path: &Path) -> Result<Dir> {
         }
     }
     Dir::at(path).with_context(|| format!("cannot open the data directory {path:?}"))
+}
+
+/// Fails if [`open`] would find no directory, and no place to make one.
+pub(crate) fn check_path(path: &Path) -> Result<()> {
+    // A slash at the end would have a link followed.
+    let name = PathBuf::from_iter(path.components());
+    let can_be_made = || !name.is_symlink() && parent(&name).is_dir();
+    match Dir::at(path) {
+        Err(why) if why.kind() == ErrorKind::NotFound && can_be_made() => Ok(()),
+        opened => {
+            opened.map(drop).with_context(|| format!("cannot open the data directory {path:?}"))
+        }
+    }
 }
 
 /// Any other trouble is for a launch to report.
@@ -59,57 +71,6 @@ fn links_on(path: &Path) -> io::Result<Vec<PathBuf>> {
         }
     }
     Ok(links)
-}
-
-/// The directory that a running node was last given.
-#[derive(Debug)]
-pub(crate) struct GivenDir {
-    path: PathBuf,
-    id: FileId,
-    /// While it is open, no other directory can get its id.
-    dir: Dir,
-    /// None once the node has joined. It then deletes each old log by itself, or else does not park.
-    pub left: Option<LeftDirs>,
-}
-
-impl GivenDir {
-    pub fn new(path: &Path, dir: &Dir) -> io::Result<Self> {
-        let left = Some(LeftDirs::read(dir)?);
-        Ok(Self { path: path.into(), id: FileId::of(dir)?, dir: dir.clone(), left })
-    }
-
-    /// If another directory has taken this one's path, `give` gets that, and any loan of
-    /// this one. The path then leads there durably.
-    pub fn follow(
-        &mut self,
-        give: impl FnOnce(&Dir, Option<Loan>) -> io::Result<()>,
-    ) -> io::Result<()> {
-        let dir = Dir::at(&self.path)?;
-        let id = FileId::of(&dir)?;
-        if id == self.id {
-            return Ok(());
-        }
-        sync_path(&self.path)?;
-        let mut loan = None;
-        if let Some(list) = &mut self.left
-            && let Some(left) = LeftDir::of(&self.dir)?
-        {
-            // Or a restart would forget it. Meanwhile the node can resume where it is.
-            let longer = LeftDirs(list.0.iter().chain([&left]).cloned().collect());
-            longer.write(&dir)?;
-            (*list, loan) = (longer, Some(left.lend(Some(self.dir.clone()))?));
-        }
-        give(&dir, loan)?;
-        (self.id, self.dir) = (id, dir);
-        Ok(())
-    }
-
-    pub fn record_left(&mut self, has_joined: bool) -> io::Result<()> {
-        match self.left.take_if(|_| has_joined) {
-            Some(_) => LeftDirs::forget(&self.dir),
-            None => self.left.iter().try_for_each(|list| list.write(&self.dir)),
-        }
-    }
 }
 
 #[cfg(test)]

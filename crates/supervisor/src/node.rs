@@ -1,8 +1,9 @@
 //! One launch of a node: the settings that its host gives it, and the process that results.
 
-use crate::data_dir::GivenDir;
 use crate::keeper_socket::KeeperSockets;
 use crate::names::SeatNames;
+use crate::node_input::NodeInput;
+use crate::path_watch::{PathFollower, PathWatch};
 use crate::{data_dir, left_under_0_4};
 use anyhow::{Context, Result, anyhow};
 use std::collections::BTreeMap;
@@ -13,7 +14,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::Mutex;
 use std::time::Duration;
 use tallyguard_control::admin_client::ask;
 use tallyguard_control::settings::{
@@ -35,7 +36,7 @@ use tallyguard_protocol::status::{NodeStatus, RestartObstacle};
 /// A machine that boots starts its platform and its node together.
 const PLATFORM_TIMEOUT: Duration = Duration::from_secs(5);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
-const DIRECTORY_CHECK_PERIOD: Duration = Duration::from_millis(250);
+const TENDING_PERIOD: Duration = Duration::from_millis(250);
 const SILENT_KEEPER: &str = "the seat's keeper does not answer, and may hold a parked member that \
     could resume beside the successor. Stop that keeper, and start this node again";
 
@@ -68,17 +69,16 @@ pub enum Ports {
 pub struct NodeProcess {
     pub enclave: Running,
     pub listening: Addresses,
-    stdin: UnixStream,
+    /// The node's notices come back on its standard input.
+    notices: UnixStream,
+    input: NodeInput,
     pub(crate) launched: Launched,
-    /// The directory that the node was last given. Whoever writes to `stdin` holds this lock.
-    given: Mutex<GivenDir>,
+    _path_watch: PathWatch,
     /// None for a node of release 0.4.
     names: Option<Mutex<SeatNames>>,
     pub(crate) keeper: KeeperSockets,
     /// A copy of the link that the node was last given, to see it close. None for release 0.4.
     keeper_link: Option<Mutex<Option<UnixStream>>>,
-    /// As in [`Listening`].
-    awaits_keeper: bool,
 }
 
 /// What a node was launched with, which the files may since have changed from.
@@ -133,19 +133,16 @@ impl NodeJob {
                 .with_context(|| format!("cannot sync the path {:?}", self.data_dir))?;
             tallyguard_control::data_dir::lack_of_room(&opened)?;
         }
-        let given = GivenDir::new(&self.data_dir, &opened)?;
         let (joins, recovers) = match &settings.start {
             StartMode::Join(charter) | StartMode::Second(charter) => (Some(charter.id()), None),
             StartMode::Recover(old) => (None, Some(old.id())),
             StartMode::Found => (None, None),
         };
-        let left = given.left.clone().filter(|_| joins.is_some()).unwrap_or_default();
-        let given = Mutex::new(given);
         let current = joins.or_else(|| cell.charter().ok().map(|charter| charter.id()));
         let settings = settings.to_json();
 
         let ((its_stdin, stdin), (stdout, its_stdout)) = (UnixStream::pair()?, io::pipe()?);
-        stdin.set_read_timeout(Some(DIRECTORY_CHECK_PERIOD))?;
+        stdin.set_read_timeout(Some(TENDING_PERIOD))?;
         let log = self.open_log()?;
         let stdio = [its_stdin.as_fd(), its_stdout.as_fd(), log.as_fd()];
         let enclave = self.launch_image(machine, &manifest, &self.data_dir, &settings, stdio)?;
@@ -153,7 +150,7 @@ impl NodeJob {
 
         let mut line = String::new();
         BufReader::new(stdout).read_line(&mut line)?;
-        let Listening { listening, learns_addresses, parks, awaits_keeper, .. } =
+        let Listening { listening, learns_addresses, parks, awaits_keeper, heeds_path, .. } =
             serde_json::from_str(&line).map_err(|_| match &self.log {
                 Some(log) => anyhow!("the node stopped before it opened its ports; see {log:?}"),
                 None => anyhow!("the node stopped before it opened its ports; its log is above"),
@@ -165,30 +162,28 @@ impl NodeJob {
         let launched = Launched { manifest, current, joins };
         let names = learns_addresses.then(|| Mutex::new(names));
         let keeper_link = parks.then(Mutex::default);
+        let input = NodeInput::new(stdin.try_clone()?);
+        let (path, given) = (self.data_dir.clone(), Some(opened));
         let process = NodeProcess {
             enclave,
             listening,
-            stdin,
+            notices: stdin,
+            _path_watch: PathFollower { path, given, node: input.clone(), heeds_path }.start()?,
+            input,
             launched,
-            given,
             names,
             keeper,
             keeper_link,
-            awaits_keeper,
         };
         if awaits_keeper {
-            process.send(Instruction::LaunchesSecond)?;
-            for dir in left.0 {
-                let (instruction, socket) = dir.clone().lend(dir.open().ok())?;
-                process.hand_over(instruction, socket)?;
-            }
+            process.input.send(Instruction::LaunchesSecond)?;
         }
         let linked = process.link_to_keeper();
         if awaits_keeper
             && linked.is_err_and(|why| why.kind() == io::ErrorKind::ConnectionRefused)
             && !process.keeper.seat_has_one()
         {
-            process.send(Instruction::NoKeeper).ok();
+            process.input.send(Instruction::NoKeeper).ok();
         }
         process.tell_addresses();
         Ok(process)
@@ -262,11 +257,6 @@ impl NodeProcess {
         }
     }
 
-    fn send(&self, instruction: Instruction) -> io::Result<()> {
-        let _sending = self.given();
-        channel::send(&self.stdin, &instruction, &[])
-    }
-
     /// Waits for the node's exit, and tends it until then. It is told of each change in what
     /// `find_obstacle` finds, which is given whether the node has joined.
     pub(crate) fn attend(
@@ -277,14 +267,15 @@ impl NodeProcess {
         let (mut joined, mut notice) = (false, Notice::default());
         let mut reported = None;
         loop {
-            match (&self.stdin).read(&mut notice) {
+            match (&self.notices).read(&mut notice) {
                 Ok(1..) if notice == WANTS_SECOND => launch_second(),
                 Ok(1..) => joined |= notice == JOINED,
                 Err(_) if self.is_running() => {
                     self.tend();
-                    self.given().record_left(joined).ok();
                     let obstacle = find_obstacle(joined);
-                    if obstacle != reported && self.send(Instruction::Report(obstacle)).is_ok() {
+                    if obstacle != reported
+                        && self.input.send(Instruction::Report(obstacle)).is_ok()
+                    {
                         reported = obstacle;
                     }
                 }
@@ -297,10 +288,8 @@ impl NodeProcess {
         matches!(self.enclave.try_wait(), Ok(None))
     }
 
-    /// If another directory has taken the data directory's path, the node is given that one: a
-    /// restart would cost it its memory. What fails is tried again, and the node says what it lacks.
+    /// What fails is tried again, and the node says what it lacks.
     pub(crate) fn tend(&self) {
-        self.follow_data_dir().ok();
         self.link_to_keeper().ok();
         self.tell_addresses();
     }
@@ -309,34 +298,16 @@ impl NodeProcess {
     fn tell_addresses(&self) {
         let Some(names) = &self.names else { return };
         let news = names.lock().expect("no holder of the lock panics").news();
-        news.into_iter().try_for_each(|it| self.send(it)).ok();
+        news.into_iter().try_for_each(|it| self.input.send(it)).ok();
     }
 
     fn link_to_keeper(&self) -> io::Result<()> {
         let Some(link) = &self.keeper_link else { return Ok(()) };
         let mut link = link.lock().expect("no holder of the lock panics");
         if link.as_ref().is_none_or(channel::has_hung_up) {
-            let (socket, _sending) = (link.insert(self.keeper.link()?), self.given());
-            self.hand_over(Instruction::LinkToKeeper, &*socket)?;
+            let socket = link.insert(self.keeper.link()?);
+            self.input.hand_over(Instruction::LinkToKeeper, &*socket)?;
         }
         Ok(())
-    }
-
-    fn follow_data_dir(&self) -> io::Result<()> {
-        self.given().follow(|dir, loan| {
-            if let Some((instruction, socket)) = loan.filter(|_| self.awaits_keeper) {
-                self.hand_over(instruction, socket)?;
-            }
-            self.hand_over(Instruction::ChangeDirectory, dir)
-        })
-    }
-
-    fn hand_over(&self, instruction: Instruction, file: impl AsFd) -> io::Result<()> {
-        channel::send(&self.stdin, &instruction, &[])?;
-        channel::send(&self.stdin, &(), &[file.as_fd()])
-    }
-
-    fn given(&self) -> MutexGuard<'_, GivenDir> {
-        self.given.lock().expect("no holder of the lock panics")
     }
 }

@@ -66,6 +66,9 @@ impl RestartCheck {
             Ok((mesh.machine(&cell.seat(job.seat)?.machine)?, cell))
         };
         let (machine, cell) = read_mesh().map_err(|why| (RestartObstacle::MeshDirectory, why))?;
+        // Earlier releases could not read an obstacle of a new kind.
+        crate::data_dir::check_path(&job.data_dir)
+            .map_err(|why| (RestartObstacle::MeshDirectory, why))?;
         check_image(&cell, &job.manifest, &job.image, &mut self.measurer)
             .map_err(|why| (RestartObstacle::Manifest, why))?;
         let platform_floor = tallyguard_platform::ping(machine, PLATFORM_TIMEOUT)

@@ -8,11 +8,13 @@ use anyhow::Result;
 use std::io::{self, Read, Write};
 use std::net::Shutdown;
 use std::os::unix::net::{UnixListener, UnixStream};
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use tallyguard_dev::LocalNode;
 use tallyguard_ops::waiting::retry;
 use tallyguard_ops::{in_parallel, unavailable};
+use tallyguard_supervisor::adoption::CopiedLogs;
 use tallyguard_supervisor::keeper::{KeeperSupervisor, store_end_file};
 use tallyguard_supervisor::keeper_socket::KeeperSocket;
 use tallyguard_supervisor::node::NodeJob;
@@ -66,14 +68,14 @@ impl HostileMesh {
     /// Starts every node, each on its disk from `disks`.
     pub fn start_all(&self, disks: &[Snapshot]) -> Result<()> {
         self.nodes().iter().zip(disks).try_for_each(|(node, disk)| {
-            disk.restore(&node.data_dir)?;
+            restore_and_adopt(disk, &node.data_dir)?;
             node.start()
         })
     }
 
     pub fn spare_disk(&self, node: usize, files: &Snapshot) -> Result<SpareDisk> {
         let dir = tempfile::Builder::new().prefix("spare-").tempdir_in(&self.dir().path)?;
-        files.restore(dir.path())?;
+        restore_and_adopt(files, dir.path())?;
         let job = NodeJob { data_dir: dir.path().into(), ..self.nodes()[node].job() };
         Ok(SpareDisk { job, _dir: dir })
     }
@@ -171,4 +173,10 @@ impl Drop for TappedLink {
     fn drop(&mut self) {
         self.keeper.shutdown(Shutdown::Both).ok();
     }
+}
+
+/// A `.home` file guards against a mistake, and not against a host, which can rewrite it.
+pub fn restore_and_adopt(files: &Snapshot, data_dir: &Path) -> Result<()> {
+    files.restore(data_dir)?;
+    CopiedLogs::find(data_dir)?.adopt()
 }

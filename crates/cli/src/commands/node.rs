@@ -1,4 +1,4 @@
-use crate::args::{CellArg, MachineArg, NodeFilesArg};
+use crate::args::{CellArg, Confirm, MachineArg, NodeFilesArg};
 use crate::failure::{Exit, Failure};
 use crate::output::OutputMode;
 use serde_json::json;
@@ -7,7 +7,7 @@ use signal_hook::iterator::Signals;
 use signal_hook::low_level::signal_name;
 use std::io;
 use std::net::IpAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use tallyguard_control::settings::EXIT_HALTED;
 use tallyguard_ops::MeshDir;
@@ -15,6 +15,7 @@ use tallyguard_ops::asking::recovery;
 use tallyguard_ops::files::config::Name;
 use tallyguard_platform::Running;
 use tallyguard_protocol::ids::SeatId;
+use tallyguard_supervisor::adoption::CopiedLogs;
 use tallyguard_supervisor::data_dir;
 use tallyguard_supervisor::node::{NodeJob, Ports};
 use tallyguard_supervisor::supervisor::{FirstLaunch, Policy, Supervisor};
@@ -37,6 +38,13 @@ pub struct Args {
     /// Listen on this address, and not on the one that others dial.
     #[arg(long, value_name = "IP", env = "TALLYGUARD_BIND")]
     bind: Option<IpAddr>,
+    /// Start no node, but let a parked member resume on the copy of its log that is in the data
+    /// directory. First empty the old directory, unless its disk is gone for good.
+    #[arg(long)]
+    adopt_copy: bool,
+    /// With --adopt-copy, go ahead without asking.
+    #[arg(long, requires = "adopt_copy")]
+    yes: bool,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -51,6 +59,9 @@ enum StartArg {
 
 pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let ((mesh, job), start) = (args.seat.job(args.bind)?, args.start);
+    if args.adopt_copy {
+        return adopt_copy(&job.data_dir, Confirm { yes: args.yes }, output);
+    }
     crate::known_addresses::keep(Some(&mesh.path))?;
     let purpose = match start {
         StartArg::Join => FirstLaunch::Join,
@@ -74,6 +85,25 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     };
     tracing::info!(signal = signal_name(stop), "stopping the node");
     Ok(supervisor.stop(if stop == SIGINT { Running::interrupt } else { Running::terminate })?)
+}
+
+fn adopt_copy(data_dir: &Path, confirm: Confirm, output: OutputMode) -> anyhow::Result<()> {
+    let copies = CopiedLogs::find(data_dir)?;
+    let (path, count) = (copies.path().to_owned(), copies.count());
+    if count > 0 {
+        let meaning = format!(
+            "The node will resume on the copy in {path:?}, and ack writes that the old directory \
+             lacks. A recovery that read the old one could lose those writes. Go on only if that \
+             directory has been emptied, or its disk is gone for good."
+        );
+        confirm.ask(&meaning, "adopt")?;
+        copies.adopt()?;
+    }
+    let text = match count {
+        0 => format!("Every log in {path:?} is already that directory's own."),
+        _ => format!("Adopted the copy in {path:?}. A waiting node can now resume on it."),
+    };
+    Ok(output.print(&json!({"data_dir": path.to_string_lossy(), "adopted": count}), text)?)
 }
 
 /// A founder exits on a full disk, and so does any node of release 0.5. None if a signal comes first.

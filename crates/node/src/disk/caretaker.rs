@@ -1,17 +1,18 @@
 //! The work on the directory that no ack waits for: its lock, old logs, and how full it is.
 
 use super::room;
-use crate::input::{DiskEvent, Input};
+use crate::input::{DiskEvent, Input, PathChange};
 use crate::log::{LogFileName, SeatMarker};
 use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;
 use crate::threads::spawn;
 use std::io::{self, ErrorKind};
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant};
 use tallyguard_control::data_dir;
-use tallyguard_enclave::{Dir, DirLock, FileId};
+use tallyguard_enclave::{Dir, DirLock};
 
 const PERIOD: Duration = Duration::from_secs(1);
 /// A predecessor that was just killed may hold the lock for a moment.
@@ -45,14 +46,14 @@ pub enum Chore {
     /// Deletes the log files that it picks, if they were written on this machine.
     Delete(Box<dyn Fn(&LogFileName) -> bool + Send>),
     /// The host says that this is the data directory now.
-    MoveTo(Dir),
+    MoveTo(PathChange, OwnedFd),
 }
 
 pub struct Caretaker {
     pub dir: Dir,
     pub lock: SeatLock,
-    /// The directory to move to, once no other process has it.
-    pub offered: Option<Dir>,
+    /// The directory to move to, once it opens and no other process has it.
+    pub offered: Option<(PathChange, OwnedFd)>,
     /// The node was launched on a full disk, and begins no log until there is room.
     pub lacks_room: bool,
     pub marker: SeatMarker,
@@ -76,9 +77,8 @@ impl Caretaker {
             }
             match chores.recv_timeout(PERIOD) {
                 Ok(Chore::Delete(needless)) => self.delete(needless),
-                Ok(Chore::MoveTo(dir)) => {
-                    let is_ours = FileId::of(&dir).ok() == FileId::of(&self.dir).ok();
-                    self.offered = (!is_ours).then_some(dir);
+                Ok(Chore::MoveTo(change, dir)) => {
+                    self.offered = Some((change, dir));
                     if let Err(why) = self.try_move() {
                         tracing::error!(%why, "cannot move to the new data directory; still trying");
                     }
@@ -109,12 +109,20 @@ impl Caretaker {
     }
 
     fn try_move(&mut self) -> io::Result<()> {
-        let Some(dir) = &self.offered else { return Ok(()) };
-        self.lock._held = (self.lock.take)(dir)?;
-        let old = std::mem::replace(&mut self.dir, dir.clone());
-        self.offered = None;
-        let (to, left) = (self.dir.clone(), Some(old).filter(data_dir::may_have_log));
-        self.core.post(Input::Disk(DiskEvent::Moved { to, left }));
+        let Some((change, handed)) = &self.offered else { return Ok(()) };
+        let (change, dir) = (*change, Dir::from_fd(handed.try_clone()?)?);
+        if !dir.is(&self.dir) {
+            self.lock._held = (self.lock.take)(&dir)?;
+            if data_dir::may_have_log(&self.dir) {
+                self.core.post(Input::Disk(DiskEvent::LeftALog));
+            }
+        }
+        // The log checks its directory by name, so a new name is a move too.
+        if !dir.is_named_as(&self.dir) {
+            self.core.post(Input::Disk(DiskEvent::Moved { to: dir.clone() }));
+        }
+        (self.dir, self.offered) = (dir, None);
+        self.core.post(Input::Disk(DiskEvent::Followed(change)));
         Ok(())
     }
 }

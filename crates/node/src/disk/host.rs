@@ -2,7 +2,6 @@
 
 use super::caretaker::Chore;
 use crate::input::{DiskEvent, Input, KeeperEvent};
-use crate::log::OldDir;
 use crate::mailbox::Mailbox;
 use crate::parking::KeeperListener;
 use crate::threads::spawn;
@@ -12,7 +11,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use tallyguard_control::settings::{Instruction, Notice};
-use tallyguard_enclave::{Dir, channel};
+use tallyguard_enclave::channel;
 use tallyguard_protocol::token::Credentials;
 use tallyguard_serve::Endpoint;
 
@@ -35,41 +34,35 @@ fn follow(
     mut keeper: KeeperListener,
     core: &Arc<Mailbox<Input>>,
 ) -> io::Result<Infallible> {
+    let mut change = 0;
+    // The caretaker may be waiting for a disk, so the core hears at once.
+    let mut note_change = || {
+        change += 1;
+        core.post(Input::Disk(DiskEvent::PathChanged(change)));
+        change
+    };
     loop {
         match channel::receive(io::stdin())? {
-            (Instruction::Report(obstacle), []) => {
-                core.post(Input::RestartObstacle(obstacle));
-                continue;
-            }
-            (Instruction::Learn(name, found), []) => {
-                Endpoint::new(&name)?.learn(found);
-                continue;
-            }
+            (Instruction::Report(obstacle), []) => core.post(Input::RestartObstacle(obstacle)),
+            (Instruction::Learn(name, found), []) => Endpoint::new(&name)?.learn(found),
             (Instruction::LinkToKeeper, []) => {
                 let ((), [socket]) = channel::receive(io::stdin())?;
                 keeper.turn_to(Some(socket.into()));
-                continue;
             }
-            (Instruction::NoKeeper, []) => {
-                keeper.turn_to(None);
-                continue;
-            }
+            (Instruction::NoKeeper, []) => keeper.turn_to(None),
             (Instruction::LaunchesSecond, []) => {
-                core.post(Input::Keeper(Box::new(KeeperEvent::HostLaunchesSecond)));
-                continue;
+                core.post(Input::Keeper(Box::new(KeeperEvent::HostLaunchesSecond)))
             }
-            (Instruction::LeftDirectory(path), []) => {
-                let ((), [host]) = channel::receive(io::stdin())?;
-                let dir = OldDir::Lent { path: path.into(), host: host.into() };
-                core.post(Input::Disk(DiskEvent::WasLeft(dir)));
-                continue;
+            (Instruction::LeftDirectory(_), []) => {
+                let ((), [_lender]) = channel::receive(io::stdin())?;
+                core.post(Input::Disk(DiskEvent::LeftALog));
             }
-            (Instruction::ChangeDirectory | Instruction::ChangeDirectoryOf0_4, []) => {}
-        }
-        let ((), [dir]) = channel::receive(io::stdin())?;
-        match Dir::from_fd(dir) {
-            Ok(dir) => drop(chores.send(Chore::MoveTo(dir))),
-            Err(why) => tracing::error!(%why, "cannot open the new data directory"),
+            (Instruction::PathLeadsElsewhere, []) => _ = note_change(),
+            (Instruction::ChangeDirectory | Instruction::ChangeDirectoryOf0_4, []) => {
+                let change = note_change();
+                let ((), [dir]) = channel::receive(io::stdin())?;
+                chores.send(Chore::MoveTo(change, dir)).ok();
+            }
         }
     }
 }

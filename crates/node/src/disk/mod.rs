@@ -1,6 +1,7 @@
 //! The core's side of its disk. Nothing here waits for the disk, and no error of it ends the node.
 
 mod caretaker;
+mod data_path;
 mod host;
 mod room;
 
@@ -9,18 +10,20 @@ pub use host::tell_host;
 
 use crate::input::{DiskEvent, Input};
 use crate::log::{
-    CellLabel, EndSealer, LogEvent, LogHandle, LogJob, LogKeys, OldDir, OldLogStays, SeatMarker,
+    CellLabel, EndSealer, LogEvent, LogHandle, LogJob, LogKeys, OldLogStays, SeatMarker,
 };
 use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;
+use crate::parking::ParkedDir;
 use crate::stopping::OpenLog;
 use caretaker::{Caretaker, Chore, SeatLock};
+use data_path::DataPath;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 use tallyguard_control::settings::JOINED;
-use tallyguard_enclave::{Dir, FileId};
+use tallyguard_enclave::Dir;
 use tallyguard_mesh::{LogRecord, Node, RecordUpdate, Retention};
 use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::disk::DiskFault;
@@ -47,10 +50,11 @@ pub type AfterSync = Box<dyn FnMut(&[LogRecord]) + Send>;
 
 pub struct NodeDisk {
     dir: Dir,
+    path: DataPath,
     /// Where a parked member's log was last read, until this launch has a log.
     parked_in: Option<Dir>,
-    /// The directories that it has left by then, which may hold that log too.
-    left: Vec<OldDir>,
+    /// As in [`ParkedDir`].
+    has_left_a_log: bool,
     marker: SeatMarker,
     member: MemberId,
     /// Until the log's thread takes it.
@@ -79,7 +83,8 @@ pub struct NodeDisk {
     segment_budget: u64,
     /// Why the log is dropping records.
     failure: Option<io::Error>,
-    shown: Option<DiskFault>,
+    /// The fault, and whether the log had failed.
+    shown: (Option<DiskFault>, bool),
     /// It has been given another directory, and has not yet said that it relies on that one.
     is_moving: bool,
     /// What the core was last told.
@@ -113,7 +118,8 @@ impl NodeDisk {
         Ok(Self {
             dir,
             parked_in: None,
-            left: Vec::new(),
+            path: DataPath::default(),
+            has_left_a_log: false,
             marker,
             member: me.key.member_id(),
             after_sync: Some(after_sync),
@@ -133,14 +139,15 @@ impl NodeDisk {
             next_sizing: Instant::now(),
             segment_budget: u64::MAX,
             failure: None,
-            shown: None,
+            shown: (None, false),
             is_moving: false,
             is_resumable: false,
         })
     }
 
-    pub fn dir_for_parked_log(&mut self) -> Dir {
-        self.parked_in.insert(self.dir.clone()).clone()
+    pub fn dir_for_parked_log(&mut self) -> ParkedDir {
+        let dir = self.parked_in.insert(self.dir.clone()).clone();
+        ParkedDir { dir, has_left_a_log: self.has_left_a_log }
     }
 
     pub fn has_log(&self) -> bool {
@@ -157,11 +164,11 @@ impl NodeDisk {
         let mut after_sync = self.after_sync.take().expect("a launch has one log");
         let tell = move |event: LogEvent<LogRecord>| {
             core.post_and_stand_in(Input::Disk(match event {
-                LogEvent::Synced { sequence_number, started, appended } => {
+                LogEvent::Synced { sequence_number, started, appended, moves } => {
                     after_sync(appended);
                     let took = started.elapsed();
                     metrics.sync_seconds.observe(took.as_secs_f64());
-                    DiskEvent::Synced { sequence_number, took }
+                    DiskEvent::Synced { sequence_number, took, moves }
                 }
                 LogEvent::Failed(error) => DiskEvent::Failed(error),
                 LogEvent::WantsCheckpoint => DiskEvent::WantsCheckpoint,
@@ -176,16 +183,21 @@ impl NodeDisk {
         let first = inherited.as_ref().map_or(&self.dir, |(_, dir)| dir).clone();
         let log = LogHandle::start(first, keys, self.marker.clone(), tell)?;
         let (note, check) = (log.note().clone(), Arc::new(log.checker()));
-        let left = std::mem::take(&mut self.left);
+        self.log = Some((log, CellLabel::new(cell)));
         if let Some((parked, dir)) = inherited {
             note.inherit(parked.log, dir.clone());
-            left.into_iter().for_each(|dir| log.void_copy_in(dir));
-            if FileId::of(&dir).ok() != FileId::of(&self.dir).ok() {
-                log.move_to(self.dir.clone());
+            if !dir.is_named_as(&self.dir) {
+                self.move_log();
             }
         }
-        self.log = Some((log, CellLabel::new(cell)));
         Ok(OpenLog { note, check, parcel: end.parcel(), end, core: self.core.clone() })
+    }
+
+    fn move_log(&mut self) {
+        if let Some((log, _)) = &self.log {
+            log.move_to(self.dir.clone());
+            self.path.note_move();
+        }
     }
 
     pub fn write(&mut self, sequence_number: u64, record: LogRecord) {
@@ -254,36 +266,36 @@ impl NodeDisk {
 
     pub fn hear<T>(&mut self, event: DiskEvent, node: &mut Node<T>) {
         match event {
-            DiskEvent::Synced { sequence_number, took } => {
+            DiskEvent::Synced { sequence_number, took, moves } => {
                 assert!(
                     sequence_number <= self.issued,
                     "a sync covers only what was written before it"
                 );
-                // A move breaks the log, and only a checkpoint is synced while it is broken.
-                if self.failure.is_some() && std::mem::take(&mut self.is_moving) {
-                    tracing::info!(
-                        dir = %self.dir.path().display(),
-                        "the node may ack on its new directory from now on, so any log in the old \
-                         one is out of date"
-                    );
-                }
                 self.synced = sequence_number;
                 (self.waited, self.last_wait) = (Duration::ZERO, took);
                 self.next_probe = Some(self.last_turn + PROBE_PERIOD);
-                node.synced(sequence_number);
+                self.path.note_sync(sequence_number, moves);
             }
             DiskEvent::Failed(error) => self.failure = Some(error),
             DiskEvent::WantsCheckpoint => node.rewrite_log(),
             DiskEvent::Working => self.failure = None,
-            DiskEvent::WasLeft(dir) => self.left.extend(self.log.is_none().then_some(dir)),
-            DiskEvent::Moved { to: dir, left } => {
-                // A supervisor of release 0.5 lends none.
-                if self.log.is_none() && self.left.iter().all(|it| matches!(it, OldDir::Held(_))) {
-                    self.left.extend(left.map(OldDir::Held));
-                }
-                self.log.iter().for_each(|(log, _)| log.move_to(dir.clone()));
-                (self.dir, self.is_moving) = (dir, true);
+            DiskEvent::LeftALog => self.has_left_a_log = true,
+            DiskEvent::PathChanged(change) => self.path.note_change(change),
+            DiskEvent::Moved { to } => {
+                (self.dir, self.is_moving) = (to, true);
+                self.move_log();
             }
+            DiskEvent::Followed(change) => self.path.note_followed(change),
+        }
+        if let Some(sequence_number) = self.path.take_sync() {
+            if std::mem::take(&mut self.is_moving) {
+                tracing::info!(
+                    dir = %self.dir.path().display(),
+                    "the node may ack on its new directory from now on, so any log in the old one \
+                     is out of date"
+                );
+            }
+            node.synced(sequence_number);
         }
         self.show_fault(node);
     }
@@ -324,8 +336,10 @@ impl NodeDisk {
         let (checkpoint, extra) = self.checkpoint;
         let limit = if self.synced < checkpoint { HUNG + extra } else { HUNG };
         let hung = (self.waited > limit).then_some(DiskFault::Hung);
-        let fault = self.failure.as_ref().map(fault_of).or(hung);
-        if std::mem::replace(&mut self.shown, fault) == fault {
+        let astray = self.path.leads_elsewhere().then_some(DiskFault::Lost);
+        let fault = self.failure.as_ref().map(fault_of).or(astray).or(hung);
+        let now = (fault, self.failure.is_some());
+        if std::mem::replace(&mut self.shown, now) == now {
             return;
         }
         node.set_disk_fault(fault);
@@ -336,6 +350,11 @@ impl NodeDisk {
             Some(fault @ DiskFault::OldLog) => {
                 tracing::error!(%dir, error, "the node acks nothing, because {fault}")
             }
+            Some(DiskFault::Lost) if self.failure.is_none() => tracing::warn!(
+                %dir,
+                "the data path no longer leads to the node's directory, so the node acks nothing \
+                 until it has followed that path"
+            ),
             Some(fault) => tracing::error!(
                 %dir,
                 error,

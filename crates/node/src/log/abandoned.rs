@@ -14,7 +14,7 @@ pub fn remove_abandoned(dir: &Dir, keys: &LogKeys, inherited: SyncedLog) -> io::
     let in_use = [start.number, keys.first_number()].map(|number| number >> HOP_SHIFT);
     let is_abandoned = |file: &LogFileName| {
         file.is_beside(start)
-            && file.kind != LogFileKind::Owner
+            && !matches!(file.kind, LogFileKind::Owner | LogFileKind::Home)
             && !in_use.contains(&(file.number >> HOP_SHIFT))
     };
     // Checkpoints go first, or a power cut could leave one that lacks its files and looks damaged.

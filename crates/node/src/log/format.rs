@@ -110,6 +110,10 @@ impl LogKeys {
         LogFileName { cell: self.cell, member: self.member, kind, number }
     }
 
+    pub(crate) fn home(&self) -> String {
+        self.name(LogFileKind::Home, 0).to_string()
+    }
+
     fn key(&self, file: LogFileName) -> Secret {
         self.root.derive("tallyguard node log file", &wire::canonical(&file))
     }

@@ -8,13 +8,10 @@ use super::blocks::sync_names;
 use super::names::{LogFileKind, LogFileName};
 use crate::threads::spawn;
 use std::io::{self, ErrorKind};
-use std::os::unix::net::UnixStream;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::path::PathBuf;
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
-use tallyguard_control::settings::LeftAnswer;
-use tallyguard_enclave::{Dir, channel};
+use tallyguard_enclave::Dir;
 
 /// The old disk may hang, so the log's thread waits for it no longer than this at a time.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -26,46 +23,14 @@ pub struct OldLogStays {
     why: io::Error,
 }
 
-pub enum OldDir {
-    Held(Dir),
-    /// The host lends it for each attempt, so that a disk which refuses them can be unmounted.
-    Lent {
-        path: PathBuf,
-        host: UnixStream,
-    },
-}
-
-impl OldDir {
-    fn path(&self) -> &Path {
-        match self {
-            Self::Held(dir) => dir.path(),
-            Self::Lent { path, .. } => path,
-        }
-    }
-
-    fn open(&self) -> io::Result<Dir> {
-        let host = match self {
-            Self::Held(dir) => return Ok(dir.clone()),
-            Self::Lent { host, .. } => host,
-        };
-        channel::send(host, &(), &[])?;
-        let (answer, []): (LeftAnswer, _) = channel::receive(host)?;
-        if !answer.map_err(io::Error::other)? {
-            return Err(ErrorKind::NotFound.into());
-        }
-        let ((), [dir]) = channel::receive(host)?;
-        Dir::from_fd(dir)
-    }
-}
-
 pub struct LeftLog {
-    dir: Arc<OldDir>,
+    dir: Dir,
     attempt: Option<Receiver<io::Result<()>>>,
 }
 
 impl LeftLog {
-    pub fn new(dir: OldDir) -> Self {
-        Self { dir: Arc::new(dir), attempt: None }
+    pub fn new(dir: Dir) -> Self {
+        Self { dir, attempt: None }
     }
 
     /// Call once the checkpoint `newest` is durable. It fails if the log may not yet go on.
@@ -84,7 +49,7 @@ impl LeftLog {
     fn start(&self, newest: LogFileName) -> io::Result<Receiver<io::Result<()>>> {
         let (dir, (finish, attempt)) = (self.dir.clone(), channel());
         spawn("old log", move || {
-            let outcome = match dir.open().and_then(|dir| remove_checkpoints_before(&dir, newest)) {
+            let outcome = match remove_log_before(&dir, newest) {
                 // The directory itself has been deleted.
                 Err(why) if why.kind() == ErrorKind::NotFound => Ok(()),
                 outcome => outcome,
@@ -96,13 +61,16 @@ impl LeftLog {
 }
 
 /// A log is nothing without a checkpoint. Later ones stay, since the log may be in `dir` again.
-fn remove_checkpoints_before(dir: &Dir, newest: LogFileName) -> io::Result<()> {
-    let is_older = |file: &LogFileName| {
-        (file.cell, file.member, file.kind) == (newest.cell, newest.member, LogFileKind::Checkpoint)
-            && file.number < newest.number
-    };
+fn remove_log_before(dir: &Dir, newest: LogFileName) -> io::Result<()> {
     let names = dir.prepare_sync()?;
-    for file in LogFileName::list(dir)?.into_iter().filter(is_older) {
+    let (older, later): (Vec<_>, Vec<_>) = LogFileName::list(dir)?
+        .into_iter()
+        .filter(|file| file.is_beside(newest) && file.kind == LogFileKind::Checkpoint)
+        .partition(|file| file.number < newest.number);
+    // Or the member could resume on files that are copied back here.
+    let home =
+        later.is_empty().then_some(LogFileName { kind: LogFileKind::Home, number: 0, ..newest });
+    for file in older.into_iter().chain(home) {
         dir.remove_if_present(&file.to_string())?;
     }
     sync_names(&names)

@@ -35,7 +35,7 @@ pub use end_file::{EndSealer, SealedEnd, read_end};
 pub use format::{CutShort, LogKeys};
 pub use frame_reader::OpenedCheckpoint;
 pub use freeing::remove_gently;
-pub use left_behind::{OldDir, OldLogStays};
+pub use left_behind::OldLogStays;
 pub use markers::SeatMarker;
 pub use names::{CellLabel, LogFileKind, LogFileName};
 pub use note::{LogNote, NotedLog};

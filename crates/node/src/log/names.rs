@@ -1,9 +1,10 @@
 //! The names of log files: `ROUTE-GENERATION-CELL-MEMBER-NUMBER.log`, `.checkpoint`, `.records`,
-//! `.owner`, `.starting` or `.end`.
+//! `.owner`, `.starting`, `.end` or `.home`.
 
 use serde::Serialize;
 use std::io;
 use tallyguard_control::data_dir::{CHECKPOINT, OWNER, STARTING};
+use tallyguard_control::home;
 use tallyguard_enclave::Dir;
 use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::founding::LaterIdentity;
@@ -31,6 +32,8 @@ pub enum LogFileKind {
     /// An empty file, which says that checkpoints from its number on have no segments yet.
     Starting,
     End,
+    /// Names the directory in which the member may resume. Its number is always 0.
+    Home,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
@@ -68,6 +71,7 @@ impl LogFileKind {
             Self::Records => "records",
             Self::Starting => STARTING,
             Self::End => "end",
+            Self::Home => home::EXTENSION,
         }
     }
 }
@@ -98,6 +102,7 @@ impl LogFileName {
             LogFileKind::Records,
             LogFileKind::Starting,
             LogFileKind::End,
+            LogFileKind::Home,
         ];
         let kind = kinds.into_iter().find(|kind| kind.extension() == extension)?;
         let name = Self { cell, member: member.parse().ok()?, kind, number: number.parse().ok()? };

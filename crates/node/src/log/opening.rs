@@ -11,6 +11,7 @@ use super::names::{LogFileKind, LogFileName};
 use super::note::LogNote;
 use super::record_files::RecordFiles;
 use std::io::{self, ErrorKind};
+use tallyguard_control::home;
 use tallyguard_enclave::Dir;
 
 /// The first numbers that no run has used. A file's name gives its key, so no nonce repeats.
@@ -77,6 +78,10 @@ impl Opening {
         }
         let number = unused.checkpoint;
         unused.checkpoint += 1;
+        // Nothing resumes from a halt, which may be short of room.
+        if !record.is_final() {
+            home::claim(dir, &keys.home())?;
+        }
         // The gap keeps a reader from running on into this run from any earlier checkpoint.
         unused.resume.frame += 1;
         let (checkpoint, mut files) =
@@ -89,7 +94,7 @@ impl Opening {
 
         let name = keys.name(LogFileKind::Checkpoint, number);
         let is_kept = |file: &LogFileName| match file.kind {
-            LogFileKind::Owner => true,
+            LogFileKind::Owner | LogFileKind::Home => true,
             LogFileKind::Starting => Some(file.number) == unused.starting,
             LogFileKind::Checkpoint | LogFileKind::Records => file.number == number,
             LogFileKind::Segment | LogFileKind::End => false,

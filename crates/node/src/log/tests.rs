@@ -460,8 +460,8 @@ fn only_the_machine_that_wrote_a_log_deletes_it() {
     log.log.move_to(Dir::at(elsewhere.path()).unwrap());
     log.hears([Told::Failed(ErrorKind::NotFound), Told::WantsCheckpoint]);
 
-    assert_eq!((marker(2).delete(&log.dir, |_| true).unwrap().len(), members()), (4, 4));
-    assert_eq!((marker(1).delete(&log.dir, |_| false).unwrap().len(), members()), (0, 4));
+    assert_eq!((marker(2).delete(&log.dir, |_| true).unwrap().len(), members()), (5, 5));
+    assert_eq!((marker(1).delete(&log.dir, |_| false).unwrap().len(), members()), (0, 5));
     assert_eq!((marker(1).delete(&log.dir, |_| true).unwrap().len(), members()), (0, 0));
 }
 

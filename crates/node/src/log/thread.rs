@@ -6,7 +6,7 @@ use super::Loggable;
 use super::abandoned::remove_abandoned;
 use super::blocks::BLOCK;
 use super::format::{Layout, LogKeys};
-use super::left_behind::{LeftLog, OldDir};
+use super::left_behind::LeftLog;
 use super::markers::SeatMarker;
 use super::names::LogFileName;
 use super::note::LogNote;
@@ -20,6 +20,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant};
+use tallyguard_control::home;
 use tallyguard_enclave::Dir;
 
 /// How often every file is checked, even with nothing to write.
@@ -36,8 +37,8 @@ const BACKOFF_FACTOR: u32 = 4;
 const LONGEST_BACKOFF: Duration = Duration::from_secs(10);
 
 pub enum LogEvent<'a, R> {
-    /// Every job up to `sequence_number` is durable.
-    Synced { sequence_number: u64, started: Instant, appended: &'a [R] },
+    /// Every job up to `sequence_number` is durable, in the directory that so many `moves` led to.
+    Synced { sequence_number: u64, started: Instant, appended: &'a [R], moves: u64 },
     /// Jobs are dropped from now on, up to the next [`LogJob::Replace`].
     Failed(io::Error),
     /// It is time to try again, with a [`LogJob::Replace`].
@@ -50,7 +51,6 @@ enum LogMessage<R> {
     UseBlocks,
     Jobs(Vec<LogJob<R>>),
     MoveTo(Dir),
-    VoidCopy(OldDir),
     /// The sender is dropped once the note has the result.
     Check(Sender<()>),
 }
@@ -89,6 +89,7 @@ impl<R: Loggable> LogHandle<R> {
             unused: Unused::from_number(keys.first_number()),
             note: note.clone(),
             dir,
+            moves: 0,
             left: Vec::new(),
             keys,
             marker,
@@ -129,12 +130,6 @@ impl<R: Loggable> LogHandle<R> {
         self.send(LogMessage::MoveTo(dir));
     }
 
-    /// Call before the first job. No vote comes until the log in `dir` is void. The node may park
-    /// meanwhile, since the next launch then finds no more than this one found.
-    pub fn void_copy_in(&self, dir: OldDir) {
-        self.send(LogMessage::VoidCopy(dir));
-    }
-
     /// Has the note say whether the log is still on its disk. It waits no longer than `patience`.
     pub fn checker(&self) -> impl Fn(Duration) + Send + Sync + use<R> {
         let queue = self.queue.clone();
@@ -152,6 +147,7 @@ impl<R: Loggable> LogHandle<R> {
 
 struct Thread<R, F> {
     dir: Dir,
+    moves: u64,
     left: Vec<LeftLog>,
     keys: LogKeys,
     marker: SeatMarker,
@@ -187,7 +183,6 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
                     LogMessage::Jobs(jobs) if group.is_empty() => group = jobs,
                     LogMessage::Jobs(jobs) => group.extend(jobs),
                     LogMessage::MoveTo(dir) => self.move_to(dir),
-                    LogMessage::VoidCopy(dir) => self.left.push(LeftLog::new(dir)),
                     LogMessage::Check(_finish) => self.check_noted_log(),
                 }
             }
@@ -210,7 +205,12 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
         if let Some(writer) = self.writer.as_mut().filter(|_| !group.is_empty())
             && let (Some(sequence_number), appended) = writer.commit(group, self.layout)?
         {
-            (self.tell)(LogEvent::Synced { sequence_number, started, appended: &appended });
+            (self.tell)(LogEvent::Synced {
+                sequence_number,
+                started,
+                appended: &appended,
+                moves: self.moves,
+            });
             let appender = writer.appender();
             self.close_at = (!appender.is_closed()).then(|| Instant::now() + CLOSING_DELAY);
             if std::mem::replace(&mut self.segments, appender.segments()) != self.segments {
@@ -238,7 +238,8 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
         let Self { dir, keys, unused, layout, note, .. } = self;
         let opening = Opening::write(dir, keys, unused, *layout, checkpoint, note)?;
         let voided = self.void_left_logs(opening.name);
-        let synced = || LogEvent::Synced { sequence_number, started, appended: &[] };
+        let moves = self.moves;
+        let synced = || LogEvent::Synced { sequence_number, started, appended: &[], moves };
         // No ack follows a halt, so an old log lacks none, and there need be no room to go on.
         if is_final {
             (self.tell)(synced());
@@ -289,8 +290,10 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
 
     fn check_noted_log(&mut self) {
         if let Some(writer) = &mut self.writer {
-            if let Err(error) = writer.check_files(usize::MAX) {
-                self.fail(error, Duration::ZERO);
+            match writer.check_files(usize::MAX) {
+                // An operator may have deleted that file, or copied an older one over it.
+                Ok(()) => _ = home::claim(&self.dir, &self.keys.home()),
+                Err(error) => self.fail(error, Duration::ZERO),
             }
         } else if let Some((log, dir)) = self.note.synced() {
             // Only a writer knows its files. A disk that cannot be read may yet be mended.
@@ -303,8 +306,10 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
 
     fn move_to(&mut self, dir: Dir) {
         let left = std::mem::replace(&mut self.dir, dir);
-        if self.unused.has_begun() {
-            self.left.push(LeftLog::new(OldDir::Held(left)));
+        self.moves += 1;
+        // A resumed member's numbers start above 0, so an inherited log counts too.
+        if self.unused.has_begun() && !left.is(&self.dir) {
+            self.left.push(LeftLog::new(left));
             self.note.set_between_disks(true);
         }
         self.pause = FIRST_PAUSE;

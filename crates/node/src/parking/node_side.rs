@@ -11,10 +11,21 @@ use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Instant;
+use tallyguard_control::home::{self, HomeFile};
 use tallyguard_enclave::Dir;
 use tallyguard_mesh::{LogRecord, Node, ResumableLog};
 use tallyguard_protocol::parking::{Parked, ToKeeper};
 use tallyguard_protocol::token::Credentials;
+
+/// Only a node that writes a `.home` file can store a log of this level.
+const HOME_LEVEL: u8 = 7;
+
+/// Where a launch looks for a parked member's log.
+pub struct ParkedDir {
+    pub dir: Dir,
+    /// The seat is known to have left another directory with a log, so this may be a copy of that.
+    pub has_left_a_log: bool,
+}
 
 /// Listens to one keeper at a time, and passes on all that it says.
 pub struct KeeperListener {
@@ -107,7 +118,7 @@ impl KeeperSide {
         self.link.iter().for_each(|link| drop(link.send(message)));
     }
 
-    pub fn read_log(&mut self, parked: Parked, dir: Dir, keys: LogKeys) {
+    pub fn read_log(&mut self, parked: Parked, dir: ParkedDir, keys: LogKeys) {
         let core = self.core.clone();
         let tell = move |log| tell(&core, KeeperEvent::LogRead(parked, log));
         let (tell_later, checkpoint) = (tell.clone(), self.checkpoint.take());
@@ -120,21 +131,39 @@ impl KeeperSide {
 
 fn replay(
     Parked { member, log, .. }: Parked,
-    dir: &Dir,
+    place: &ParkedDir,
     keys: &LogKeys,
     checkpoint: Option<OpenedCheckpoint<LogRecord>>,
 ) -> Option<Box<ResumableLog>> {
     let started = Instant::now();
-    let read = read_vouched_with(dir, keys, log, checkpoint, |all| ResumableLog::replay(all));
+    let read =
+        read_vouched_with(&place.dir, keys, log, checkpoint, |all| ResumableLog::replay(all));
     let why = match read {
-        Ok(Some(log)) => {
-            let seconds = started.elapsed().as_secs_f64();
-            tracing::info!(%member, seconds, "the disk holds just what the parked member left");
-            return Some(Box::new(log));
-        }
+        Ok(Some(log)) => match place.is_home(keys, &log) {
+            Ok(true) => {
+                let seconds = started.elapsed().as_secs_f64();
+                tracing::info!(%member, seconds, "the disk holds just what the parked member left");
+                return Some(Box::new(log));
+            }
+            Ok(false) => "it has only a copy, and the old disk would pass for the member's in a \
+                recovery. Put that disk back. Or, once it is emptied or gone for good, run \
+                `tallyguard node --adopt-copy`"
+                .into(),
+            Err(why) => format!("cannot read its `.home` file: {why}"),
+        },
         Ok(None) => "this release cannot replay it".into(),
         Err(why) => why.to_string(),
     };
     tracing::error!(%member, why, "cannot resume the parked member, since this disk lacks its log");
     None
+}
+
+impl ParkedDir {
+    fn is_home(&self, keys: &LogKeys, log: &ResumableLog) -> io::Result<bool> {
+        Ok(match home::find(&self.dir, &keys.home())? {
+            HomeFile::Here => true,
+            HomeFile::Elsewhere => false,
+            HomeFile::Missing => log.is_readable_at(HOME_LEVEL - 1) && !self.has_left_a_log,
+        })
+    }
 }

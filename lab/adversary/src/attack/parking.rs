@@ -5,7 +5,7 @@ use super::trial::{Trial, broken};
 use crate::baton_race::BatonRace;
 use crate::disk::Snapshot;
 use crate::guest::{Guest, Instance, LONG_WAIT};
-use crate::keepers::{KeeperTap, SpareDisk, TappedLink};
+use crate::keepers::{KeeperTap, SpareDisk, TappedLink, restore_and_adopt};
 use crate::mesh::HostileMesh;
 use anyhow::{Context, Result, ensure};
 use std::collections::BTreeSet;
@@ -118,7 +118,7 @@ fn hand_back(node: &LocalNode, rival: Supervisor, disk: &SpareDisk) -> Result<()
     rival.stop(Running::terminate)?;
     if !votes() {
         node.kill();
-        disk.snapshot()?.restore(&node.data_dir)?;
+        restore_and_adopt(&disk.snapshot()?, &node.data_dir)?;
         node.start()?;
     }
     retry(LONG_WAIT, || match votes() {
@@ -165,7 +165,7 @@ pub fn resumed_after_recovery(trial: &mut Trial) -> Result<String> {
         for (node, decoy) in nodes[seats.clone()].iter().zip(&decoys[seats]) {
             node.start_to(purpose.clone())?;
             node.kill();
-            Snapshot::of_dir(&node.data_dir)?.restore(&decoy.job.data_dir)?;
+            restore_and_adopt(&Snapshot::of_dir(&node.data_dir)?, &decoy.job.data_dir)?;
         }
         Ok((start_on(&decoys, &purpose)?, mesh.plan(&[])?))
     };

@@ -3,6 +3,7 @@
 mod batons;
 mod ends;
 mod hand_over;
+mod homes;
 mod raft;
 mod release;
 mod rounds;
@@ -10,6 +11,7 @@ mod rounds;
 use batons::{Budget, Protocol, World};
 use ends::{Ends, LOST_ACK};
 use hand_over::{HandOver, Host, LOST_BATON, USED_TWICE};
+use homes::{ACKED_ASTRAY, ACKED_BESIDE_AN_OLD_LOG, Homes};
 use raft::{LOST_ENTRY, Raft, TWO_LEADERS};
 use release::{LEAK, Release};
 use rounds::{LOST_WRITE, STALE_READ, Volume};
@@ -56,6 +58,15 @@ pub enum Bug {
     UsedBatonIsGivenBack,
     AnyLinkGivesBack,
     KeeperTrustsAFailedSend,
+    ResumesOnAnyCopy,
+    MissingHomePasses,
+    LeftDirectoryKeepsItsHome,
+    InheritedLogIsNotLeft,
+    ParksBetweenDisks,
+    AdoptsBesideTheOldLog,
+    AcksUntilItHasFollowed,
+    AnyMoveEndsTheWait,
+    OldDirectorysSyncCounts,
 }
 
 thread_local!(static PLANTED: Cell<Option<Bug>> = const { Cell::new(None) });
@@ -136,6 +147,30 @@ fn no_host_gets_a_baton_used_twice_by_having_it_given_back() {
         scenario,
         USED_TWICE,
         &[UsedBatonIsGivenBack, AnyLinkGivesBack, KeeperTrustsAFailedSend],
+    );
+}
+
+#[test]
+fn a_member_acks_only_where_its_path_leads_and_beside_no_old_log() {
+    use Bug::*;
+    let scenario = || search(Homes::new(), false);
+    scenario().expect(None);
+    catches(
+        scenario,
+        ACKED_BESIDE_AN_OLD_LOG,
+        &[
+            ResumesOnAnyCopy,
+            MissingHomePasses,
+            LeftDirectoryKeepsItsHome,
+            InheritedLogIsNotLeft,
+            ParksBetweenDisks,
+            AdoptsBesideTheOldLog,
+        ],
+    );
+    catches(
+        scenario,
+        ACKED_ASTRAY,
+        &[AcksUntilItHasFollowed, AnyMoveEndsTheWait, OldDirectorysSyncCounts],
     );
 }
 

@@ -7,20 +7,21 @@ use crate::node::metric;
 use crate::support::{Local, Signal, SmallDisk, TIMEOUT, eventually, freeze, run, signal};
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, symlink};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use tallyguard_adversary::test_node;
 use tallyguard_dev::LocalNode;
 use tallyguard_enclave::Dir;
 use tallyguard_node::log::{LogFileKind, LogFileName};
 use tallyguard_protocol::disk::DiskFault;
+use tallyguard_supervisor::keeper::store_end_file;
 use tallyguard_supervisor::node::NodeJob;
 use tallyguard_supervisor::supervisor::{FirstLaunch, Policy, Supervisor};
 
-fn file_in(dir: &Path, kind: LogFileKind) -> Option<LogFileName> {
+pub fn file_in(dir: &Path, kind: LogFileKind) -> Option<LogFileName> {
     LogFileName::list(&Dir::at(dir).unwrap()).unwrap().into_iter().find(|file| file.kind == kind)
 }
 
-fn has_fault(node: &LocalNode, fault: DiskFault) -> bool {
+pub fn has_fault(node: &LocalNode, fault: DiskFault) -> bool {
     node.status(TIMEOUT).unwrap().disk == Some(fault)
 }
 
@@ -32,7 +33,7 @@ fn move_to(disk: &SmallDisk, node: &LocalNode) {
     eventually("the log has moved", || file_in(&new, LogFileKind::Segment));
 }
 
-fn change_to_an_empty_disk(node: &LocalNode, old: &Path) {
+pub fn change_to_an_empty_disk(node: &LocalNode, old: &Path) {
     let used = || metric(node.addresses.metrics, "disk_used_bytes");
     eventually("it has measured the old disk", || (used() > 0).then_some(()));
     fs::rename(&node.data_dir, old).unwrap();
@@ -186,121 +187,6 @@ fn a_node_whose_process_cannot_end_leaves_its_ports_to_one_on_another_disk() {
     assert!(node.pid().is_some());
 }
 
-/// Seat 2 is lost, the others park, and seat 0 gets a copy of its disk as it waits. Returns the old one.
-fn give_a_waiting_launch_a_copy(mesh: &Local, before_the_copy: fn(&LocalNode)) -> PathBuf {
-    let (nodes, old) = (mesh.local.nodes(), mesh.scratch("old"));
-    nodes[2].kill();
-    nodes[..2].iter().for_each(|node| node.stop().unwrap());
-    nodes[0].start().unwrap();
-    change_to_an_empty_disk(&nodes[0], &old);
-    before_the_copy(&nodes[0]);
-    copy_in(&old, &nodes[0]);
-    old
-}
-
-fn copy_in(old: &Path, node: &LocalNode) {
-    for file in fs::read_dir(old).unwrap().map(Result::unwrap) {
-        fs::copy(file.path(), node.data_dir.join(file.file_name())).unwrap();
-    }
-}
-
-fn restart_on_its_new_disk(node: &LocalNode) {
-    node.stop().unwrap();
-    node.start().unwrap();
-}
-
-fn lists_left_disks(node: &LocalNode) -> bool {
-    node.data_dir.join("left-directories").exists()
-}
-
-#[test]
-fn a_waiting_launch_that_resumes_on_a_copy_deletes_the_log_on_the_disk_that_it_left() {
-    let mesh = three_that_stay_down();
-    let old = give_a_waiting_launch_a_copy(&mesh, |_| {});
-    mesh.local.nodes()[1].start().unwrap();
-    mesh.kv("a", &mesh.scratch("a")).booted().put("key", "value");
-    assert_eq!(file_in(&old, LogFileKind::Checkpoint), None);
-}
-
-#[test]
-fn so_does_a_later_launch_on_that_copy() {
-    let mesh = three_that_stay_down();
-    let old = give_a_waiting_launch_a_copy(&mesh, restart_on_its_new_disk);
-    let nodes = mesh.local.nodes();
-    restart_on_its_new_disk(&nodes[0]);
-    nodes[1].start().unwrap();
-    mesh.kv("a", &mesh.scratch("a")).booted().put("key", "value");
-    assert_eq!(file_in(&old, LogFileKind::Checkpoint), None);
-    eventually("the list goes", || (!lists_left_disks(&nodes[0])).then_some(()));
-}
-
-#[test]
-fn no_launch_acks_while_that_disk_gives_errors() {
-    let mesh = three_that_stay_down();
-    let old = give_a_waiting_launch_a_copy(&mesh, restart_on_its_new_disk);
-    let (nodes, away) = (mesh.local.nodes(), mesh.scratch("away"));
-    nodes[0].stop().unwrap();
-    fs::rename(&old, &away).unwrap();
-    symlink(&old, &old).unwrap();
-    nodes[..2].iter().for_each(|node| node.start().unwrap());
-    eventually("its old log stays", || has_fault(&nodes[0], DiskFault::OldLog).then_some(()));
-    let read = || run(&mut mesh.command(&["volume", "inspect", "a", "--timeout=2"])).code;
-    assert_eq!(read(), Some(3));
-    fs::remove_file(&old).unwrap();
-    assert_eq!(read(), Some(3));
-    fs::rename(&away, &old).unwrap();
-    mesh.kv("a", &mesh.scratch("a")).booted().put("key", "value");
-    assert_eq!(file_in(&old, LogFileKind::Checkpoint), None);
-}
-
-#[test]
-fn one_that_cannot_delete_that_log_acks_nothing_until_it_is_restarted_without_that_disk() {
-    let mesh = three_that_stay_down();
-    let (load, nodes, gone) = (load(&mesh), mesh.local.nodes(), mesh.scratch("gone"));
-    let old = give_a_waiting_launch_a_copy(&mesh, |_| {});
-    fs::set_permissions(&old, Permissions::from_mode(0o555)).unwrap();
-    for node in [&nodes[1], &nodes[0]] {
-        node.start().unwrap();
-        eventually("its old log stays", || has_fault(&nodes[0], DiskFault::OldLog).then_some(()));
-        eventually("the way out is named", || {
-            run(&mut mesh.command(&["status", "--timeout=2"])).stdout.find("will resume again")
-        });
-        eventually("that disk could be unmounted", || {
-            let pids = [nodes[0].pid().unwrap(), std::process::id()].into_iter();
-            let files = pids.flat_map(|pid| fs::read_dir(format!("/proc/{pid}/fd")).unwrap());
-            files
-                .flatten()
-                .flat_map(|it| fs::read_link(it.path()))
-                .all(|it| it != old)
-                .then_some(())
-        });
-        nodes[0].stop().unwrap();
-    }
-    fs::rename(&old, &gone).unwrap();
-    nodes[0].start().unwrap();
-    load.progress(20);
-    fs::set_permissions(&gone, Permissions::from_mode(0o755)).unwrap();
-    assert_kept(&mesh, &load.stop_unharmed());
-}
-
-#[test]
-#[should_panic(expected = "it waits for its old log to go")]
-fn known_issue_a_waiting_launch_serves_on_a_copy_though_the_old_disk_stays_read_only() {
-    let mesh = three_that_stay_down();
-    mesh.kv("a", &mesh.scratch("a")).booted().put("key", "value");
-    let (nodes, old) = (mesh.local.nodes(), give_a_waiting_launch_a_copy(&mesh, |_| {}));
-    fs::set_permissions(&old, Permissions::from_mode(0o555)).unwrap();
-    nodes[1].start().unwrap();
-    let serves = eventually("it serves, or says why not", || {
-        let waits = has_fault(&nodes[0], DiskFault::OldLog);
-        let serves =
-            run(&mut mesh.command(&["volume", "inspect", "a", "--timeout=2"])).code == Some(0);
-        (serves || waits).then_some(serves)
-    });
-    fs::set_permissions(&old, Permissions::from_mode(0o755)).unwrap();
-    assert!(serves, "it waits for its old log to go");
-}
-
 #[test]
 fn members_that_wait_for_room_are_shown_as_parked_and_are_not_recovered() {
     let mesh = three_that_stay_down();
@@ -338,6 +224,25 @@ fn a_log_is_sealed_on_a_full_disk_by_its_node_or_its_keeper() {
         let end = file_in(&node.data_dir, LogFileKind::End).unwrap().to_string();
         assert!(fs::read(node.data_dir.join(end)).unwrap().iter().any(|&byte| byte != 0));
     }
+}
+
+#[test]
+fn a_log_is_sealed_though_its_directory_cannot_grow() {
+    let scratch = tempfile::tempdir().unwrap();
+    let Some(disk) = SmallDisk::with_a_cache(&scratch.path().join("small")) else { return };
+    let marker = disk.path.join("member-1.owner");
+    fs::write(&marker, [0; 8]).unwrap();
+    // These names are as long as the end file's. A sync may free blocks that were only reserved.
+    let mut names = (10_000..).map(|it| disk.path.join(format!("filler-{it}")));
+    eventually("the directory is full", || {
+        disk.fill();
+        rustix::fs::syncfs(fs::File::open(&marker).unwrap()).unwrap();
+        let made = names.by_ref().take(1000).flat_map(|it| fs::hard_link(&marker, it)).count();
+        (made == 0).then_some(())
+    });
+    store_end_file(&disk.path, "member-0.end", b"its end,").unwrap();
+    assert!(!disk.path.join("member-0.end").exists());
+    assert_eq!(fs::read(marker).unwrap(), b"its end,member-0.end");
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! Cells whose nodes all stop, and resume with no key.
 
+mod copies;
+mod data_paths;
 mod disks;
 mod hostile;
 mod recoveries;

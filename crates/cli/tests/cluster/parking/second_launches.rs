@@ -1,5 +1,6 @@
 //! Cells that need both voters of a seat whose vote is passing on.
 
+use super::copies::adopt_copy;
 use super::{all_can_park, assert_kept, await_logged, load, pids, three_that_stay_down};
 use crate::support::{Local, Signal, TIMEOUT, eventually, freeze, run, signal};
 use std::fs;
@@ -111,6 +112,7 @@ fn status_says_what_a_seat_lacks_that_was_restarted_on_an_empty_disk() {
         for file in fs::read_dir(old(&nodes[0])).unwrap().map(Result::unwrap) {
             fs::rename(file.path(), nodes[0].data_dir.join(file.file_name())).unwrap();
         }
+        run(adopt_copy(mesh, 0).arg("--yes")).ok();
         has_said
     });
 }

@@ -112,7 +112,7 @@ fn the_voters_log_is_found_in_a_pile_on_a_disk_that_is_read_only() {
     assert!(offered.len() == 16 && offered.iter().any(|log| log["member"] == voter), "{plan:#}");
     mesh.sign_and_apply();
     assert_kept(&mesh, &written);
-    eventually("the pile is gone", || (fs::read_dir(mesh.disk(0)).ok()?.count() < 6).then_some(()));
+    eventually("the pile is gone", || (fs::read_dir(mesh.disk(0)).ok()?.count() < 7).then_some(()));
 }
 
 #[test]

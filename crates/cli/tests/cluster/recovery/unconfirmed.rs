@@ -28,11 +28,13 @@ fn cut_off_twice(flags: &str, last: Step) -> (Local, Vec<Written>, CellId) {
     (mesh, written, successor.id())
 }
 
-/// All but the marker of their owner.
+/// All but those that name their owner and their home.
 fn files_of(mesh: &Local, seat: usize, identity: CellId) -> Vec<PathBuf> {
     let paths = fs::read_dir(mesh.disk(seat)).unwrap().map(|entry| entry.unwrap().path());
     let is_its = |path: &PathBuf| path.to_str().unwrap().contains(&format!("{identity:.16}"));
-    paths.filter(|path| is_its(path) && path.extension().unwrap() != "owner").collect()
+    let is_marker =
+        |path: &PathBuf| path.extension().is_some_and(|it| it == "owner" || it == "home");
+    paths.filter(|path| is_its(path) && !is_marker(path)).collect()
 }
 
 fn remove_logs(mesh: &Local, seat: usize, identity: CellId) {

@@ -96,7 +96,7 @@ pub(super) fn report(
         note.map(String::from),
         parked.zip(answer).map(|(parking, node)| why_still_parked(parking, node)),
         (!lost.is_empty()).then(|| format!("has cut or slow links to seats {lost:?}")),
-        answer.and_then(explain_disk),
+        answer.and_then(|it| it.disk).map(|fault| fault.to_string()),
         restart_obstacle.map(|obstacle| obstacle.to_string()),
     ];
     NodeReport {
@@ -122,30 +122,20 @@ pub(super) fn report(
     }
 }
 
-fn explain_disk(node: &NodeStatus) -> Option<String> {
-    let would_park = node.keeper.as_ref().and_then(|it| it.linked).is_some_and(|it| it.is_in_use);
-    node.disk.map(|fault| match fault {
-        DiskFault::OldLog if would_park => {
-            "it cannot delete its log from the data directory that it left before it resumed (make \
-             that writable, or unmount that disk for good and restart the node, which will resume again; \
-             its log has the steps if a mount hides that directory)"
-                .into()
-        }
-        _ => fault.to_string(),
-    })
-}
-
 fn why_still_parked(parking: ParkingStatus, node: &NodeStatus) -> String {
     match parking.refusal {
         Some(refusal) => format!("cannot resume yet: {refusal}"),
         None if node.disk.is_some() => "cannot resume yet".into(),
         None if parking.lacks_log => {
-            "cannot resume: its disk lacks the log that it parked with; put that disk back".into()
+            "cannot resume: its disk lacks the log that it parked with, or has only a copy; put \
+             that disk back, or once it is emptied or gone for good, run `tallyguard node --adopt-copy` \
+             beside the copy".into()
         }
         // Only the second launch knows more, and no tool can reach that.
         None if node.view.is_some() => {
             "runs one member, and needs a second launch for the other. If this lasts, see the node's \
-             log: either its disk lacks the log of that member (copy the old files in), or \
+             log: either its disk lacks the log of that member (copy the old files in, empty \
+             the old directory and run `tallyguard node --adopt-copy`), or \
              `tallyguard node` cannot start that launch"
                 .into()
         }

@@ -104,7 +104,10 @@ impl Recorder {
         let mut seen = Files::default();
         for entry in fs::read_dir(dir).into_iter().flatten().flatten() {
             let name = LogFileName::parse(entry.file_name().to_str().unwrap()).unwrap();
-            if let (Ok(file), false) = (File::open(entry.path()), name.kind == LogFileKind::Owner) {
+            if let (Ok(file), false) = (
+                File::open(entry.path()),
+                matches!(name.kind, LogFileKind::Owner | LogFileKind::Home),
+            ) {
                 let inode = file.metadata().unwrap().ino();
                 seen.names.insert((name.kind, name.number), inode);
                 self.files.insert(inode, (file, name));

@@ -1,0 +1,64 @@
+//! Members that release 0.6 parked, whose logs do not name their directories.
+
+use super::running::{
+    assert_old_programs_kept, await_level, binary_of, install, keep_both_releases, old_load,
+    rehearse,
+};
+use crate::support::rehearsal::Rehearsal;
+use crate::support::{Written, eventually};
+use std::path::Path;
+use tallyguard_mesh::LEVEL;
+
+fn parked_by(release: &Path) -> (Rehearsal, Vec<Written>) {
+    let mut operator = rehearse(release, include_str!("release-0.5/set-up.sh"));
+    await_level(&mut operator, 0, 6);
+    keep_both_releases(&mut operator);
+    let load = old_load(&operator, release);
+    load.progress(20);
+    let written = load.stop_unharmed();
+    eventually("every node can park", || {
+        let status = operator.status();
+        status["nodes"].as_array()?.iter().all(|node| node["has_keeper"] == true).then_some(())
+    });
+    operator.shell("for n in 1 2 3; do stop node-$n node; done");
+    (operator, written)
+}
+
+#[test]
+fn members_that_0_6_parked_resume_in_their_directories_with_no_command() {
+    let Some(release) = binary_of("0.6") else { return };
+    let (mut operator, written) = parked_by(&release);
+    (1..=3).for_each(|seat| install(&mut operator, seat, "today"));
+    operator.shell("for n in 1 2 3; do start node-$n node; done; tallyguard status --wait");
+    await_level(&mut operator, 0, LEVEL);
+    assert_old_programs_kept(&operator, &release, &written);
+}
+
+#[test]
+fn under_a_supervisor_of_0_6_a_node_waits_for_its_copy_to_be_adopted_and_can_change_disks() {
+    let Some(release) = binary_of("0.6") else { return };
+    let (mut operator, written) = parked_by(&release);
+    let data = operator.path("node-1/data");
+    operator.shell(
+        "install today/{tallyguard-node,node.manifest} node-1
+        cp -a node-1/data copy
+        start node-1 node
+        mv node-1/data old && mv copy node-1/data",
+    );
+    eventually("the old disk is listed", || data.join("left-directories").exists().then_some(()));
+    // Now only the supervisor knows of the old disk.
+    operator.shell("stop node-1 node; start node-1 node; start node-2 node");
+    eventually("it refuses the copy", || {
+        operator.status()["nodes"][0]["note"].to_string().contains("--adopt-copy").then_some(())
+    });
+    operator.shell(
+        "rm -r old
+        tallyguard node --adopt-copy --yes --mesh node-1/mesh --machine node-1",
+    );
+    assert_old_programs_kept(&operator, &release, &written);
+
+    let load = old_load(&operator, &release);
+    operator.shell("mv node-1/data old && mkdir node-1/data");
+    load.progress(50);
+    assert_old_programs_kept(&operator, &release, &load.stop_unharmed());
+}

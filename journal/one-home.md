@@ -1,0 +1,67 @@
+# One home for each member
+
+## The problem
+
+A recovery takes a whole log for its member's latest. So a member must never ack while a log that it once wrote lies on another disk, or while its data path leads to a copy.
+
+A running node can see to that, since it holds both directories open. For parked members, 0.6 kept [lists of the directories that a seat had left](left-directories.md), and guessed from paths
+and mounts what had become of each. Those lists had over a dozen bugs. Scripts on real processes then lost an acked deletion in four ways (Z1, Z2, Z3 and X460). The plainest needs no fault at all:
+stop two parked nodes, copy their disks, and start them. No list can see that.
+
+## The rules
+
+1. A member's `.home` file names the directory that it writes in, and a launch resumes the member only there. The operator's `node --adopt-copy` is the one way to change that while the member is parked.
+2. A node that changes disks deletes the old directory's `.home` file with its checkpoints.
+3. The supervisor tells the node that the path leads elsewhere before it tries to follow. The node counts no sync from then until it has followed the latest change, and never one from the directory that it has left.
+
+This deleted the lists, their extended attribute, the reading of the table of mounts, and the lender with its inotify watch, which came to over 400 lines.
+
+## Where a member may resume
+
+| Option | Outcome |
+|---|---|
+| Restore the undone fix of X460, a third place for the list | It closes one way of four. |
+| Never let a member change directories | All of a cell's equal disks fill together, and would then need a recovery. The live change guesses nothing, so it stays. |
+| Put the directory's numbers in the baton | A launch reads the baton only after taking it, and keepers outlive releases. |
+| A file with the device and inode numbers | A disk in the old one's slot has both numbers, since every ext4's root is inode 2. |
+| **Those, the file system's id and the directory's time of birth** | Chosen. Only a clone of the block device, under the same device number, still passes. |
+| Also tie the file to its own inode | Files that are restored into their own directory would need an adoption, though no second log exists. |
+| Have recoveries read the file | Release 0.4's record did, and had [thirteen bugs](marks.md). The numbers do not outlast a reboot. |
+
+The file is not synced, so a resume takes no more syncs than before. A resume in the member's home does not write it, and so needs no more room.
+
+A log of 0.6 has no such file, so a missing one must pass below level 7. The level is taken from the log itself, which the baton vouches for. It does not pass once the launch has left a directory with a log,
+or a supervisor of 0.6 has said that the seat did. Otherwise an upgrade would lose the protection that 0.6's lists gave.
+
+## How a node stops acking
+
+| Option | Outcome |
+|---|---|
+| Stop the node | It would lose its memory if it could not park, over what may be a typing mistake. |
+| Fail the log, as for a lost file | The log would count as broken, and a path that came back would cost a whole checkpoint. |
+| **Go on writing, and hold back the news of each sync** | Chosen. The old directory stays whole and current, so the node can park, and goes on at once if the path comes back. |
+| Have the node look at the path itself | An enclave may lack the right to follow it. |
+
+The supervisor looks every 250 ms, on a thread of its own. Its main loop can wait 2 s for the platform and 5 s for a second launch. In the node the news goes straight to the core, since the
+thread that locks directories can be waiting for the old disk.
+
+A path that leads nowhere counts as leading elsewhere. In 0.6 the node went on acking then (X554), but a disk with a copy may be mounted there at the next boot.
+
+## The model
+
+`lab/models/tests/parking/homes.rs` has one member, three directories, three changes of the path, two writes and two copied files. It finds no violation in 327,744 states, and catches nine planted bugs.
+The simulator has no directories or paths, so it cannot reach these rules.
+
+Rule 2 is not obvious. Without it, a directory that the member has left still calls itself home, and files that are copied back there resume before their own `.home` file arrives.
+The model catches that as `LeftDirectoryKeepsItsHome`.
+
+My first guess was that a true adoption is always safe. With no bound on copies, the model found two ways to a second home, and it now assumes both away:
+
+- The operator empties the old directory, adopts a copy, and later restores the old directory with its old `.home` file. That is an old disk coming back.
+- The operator adopts one directory while a launch is already resuming from another, and later copies that launch's log over it without the `.home` file.
+
+## What is left
+
+- A wrong adoption is an old disk. `after_a_wrong_adoption_a_recovery_from_the_old_disks_loses_writes_and_honest_volumes_refuse` asserts the outcome.
+- A supervisor that is paused, or whose look at the path hangs, tells the node nothing. A supervisor of 0.6 tells it only of a change that it could follow.
+- A majority whose old disks stay read-only during a live change needs a recovery (J64).
