@@ -32,17 +32,24 @@ pub enum Verb {
     },
     /// Cordon the cell, and move all of its volumes to the emptiest others while their programs run.
     ///
-    /// If it is cut off, run it again.
-    Drain(DrainArgs),
+    /// Every cell must answer. If it is cut off, run it again.
+    Drain {
+        #[command(flatten)]
+        emptying: DrainArgs,
+        #[command(flatten)]
+        unasked: UnaskedArg,
+    },
     /// Move running volumes until every cell that is not cordoned has as many.
     ///
-    /// If it is cut off, run it again.
+    /// Every cell must answer. If it is cut off, run it again.
     Rebalance {
-        /// Only these cells.
+        /// Move volumes only between these cells.
         #[arg(long, value_name = "CELL,..", value_delimiter = ',')]
         among: Vec<String>,
         #[command(flatten)]
         moving: MoveArgs,
+        #[command(flatten)]
+        unasked: UnaskedArg,
     },
     /// Close the cell to volumes for good, drain it, and save its redirects. Every cell must answer.
     ///
@@ -91,8 +98,18 @@ pub struct MoveArgs {
 }
 
 #[derive(clap::Args)]
+pub struct UnaskedArg {
+    // Gains moving volumes beside a dead cell; nothing to measure. Off, since only that cell may know
+    // that a compromised one lists a volume which has left it. Turn it on if you trust the cells that
+    // give volumes. See journal/bugs/S40-a-drain-signed-for-any-id-that-its-cell-listed.md.
+    /// Do without these cells, and believe the others about volumes that these may keep.
+    #[arg(long, value_name = "CELL,..", value_delimiter = ',')]
+    unasked: Vec<String>,
+}
+
+#[derive(clap::Args)]
 pub struct DrainArgs {
-    /// Send the volumes only to these cells, and ask no others to take any.
+    /// Send the volumes only to these cells.
     #[arg(long, value_name = "CELL,..", value_delimiter = ',')]
     to: Vec<String>,
     #[command(flatten)]
@@ -121,7 +138,12 @@ pub struct GiveUp {
 }
 
 impl MoveArgs {
-    fn mover<'a>(&self, mesh: &'a MeshDir, timeout: Duration) -> Result<Mover<'a>> {
+    fn mover<'a>(
+        &self,
+        mesh: &'a MeshDir,
+        unasked: Vec<String>,
+        timeout: Duration,
+    ) -> Result<Mover<'a>> {
         let grouping = match &self.group_until {
             Some(end) => Grouping::NameUntil(end.clone()),
             None if self.group_by_machine => Grouping::Machine,
@@ -129,7 +151,7 @@ impl MoveArgs {
         };
         let signer = self.ordering.signer.load(mesh)?;
         let (moves_unregistered, rate) = (self.unregistered, self.rate);
-        Ok(Mover { mesh, signer, grouping, moves_unregistered, rate, timeout })
+        Ok(Mover { mesh, signer, grouping, moves_unregistered, unasked, rate, timeout })
     }
 }
 
@@ -141,8 +163,8 @@ pub fn run(verb: Verb, named: &CellArg, timeout: Duration, output: OutputMode) -
         Verb::Uncordon { limit, ordering } => {
             set_limit(&mesh, (cell()?, limit), ordering, timeout, output)
         }
-        Verb::Drain(DrainArgs { to, moving }) => {
-            let (cell, mover) = (cell()?, moving.mover(&mesh, timeout)?);
+        Verb::Drain { emptying: DrainArgs { to, moving }, unasked: UnaskedArg { unasked } } => {
+            let (cell, mover) = (cell()?, moving.mover(&mesh, unasked, timeout)?);
             if moving.ordering.dry_run {
                 return print_plan(&mover.plan_drain(&cell, &to)?, None, output);
             }
@@ -155,8 +177,8 @@ pub fn run(verb: Verb, named: &CellArg, timeout: Duration, output: OutputMode) -
             );
             Err(Failure::usage(why).into())
         }
-        Verb::Rebalance { among, moving } => {
-            let mover = moving.mover(&mesh, timeout)?;
+        Verb::Rebalance { among, moving, unasked: UnaskedArg { unasked } } => {
+            let mover = moving.mover(&mesh, unasked, timeout)?;
             if moving.ordering.dry_run {
                 return print_plan(&mover.plan_rebalance(&among)?, None, output);
             }
@@ -165,7 +187,7 @@ pub fn run(verb: Verb, named: &CellArg, timeout: Duration, output: OutputMode) -
             print_plan(&mover.rebalance(&among)?, Some(news), output)
         }
         Verb::Retire { emptying: DrainArgs { to, moving }, confirm } => {
-            let (cell, mover) = (cell()?, moving.mover(&mesh, timeout)?);
+            let (cell, mover) = (cell()?, moving.mover(&mesh, Vec::new(), timeout)?);
             let (name, plan) = (&cell.name, mover.plan_retirement(&cell, &to)?);
             if moving.ordering.dry_run {
                 return print_plan(&plan, None, output);

@@ -6,9 +6,8 @@
 
 use super::plan::Homes;
 use super::{MovePlan, Mover, PlannedMove};
-use crate::asking::attendance::{Attendance, SIGN_OF_LIFE};
+use crate::asking::attendance::Attendance;
 use crate::asking::gaps::{self, HOW_TO_MERGE};
-use crate::asking::standing::CellStanding;
 use crate::cell::Cell;
 use crate::records::register::{REGISTER, Register};
 use crate::volumes::heirs;
@@ -17,7 +16,6 @@ use crate::waiting::in_parallel;
 use crate::{invalid, unavailable};
 use anyhow::{Context, Result};
 use std::collections::HashMap;
-use std::sync::Mutex;
 use tallyguard_protocol::admin::Review;
 use tallyguard_protocol::census::Whereabouts;
 use tallyguard_protocol::ids::VolumeId;
@@ -27,56 +25,71 @@ impl Mover<'_> {
         Register::read(&self.mesh.path)?.by_id(|it| Some(it.home.kept_by))
     }
 
-    /// The register may have missed a move, so it vouches for no cell against another's record. This asks
-    /// the cells that are `named`, or all, and those that their redirects lead to. Only a redirect that a
-    /// move would replace must be followed to its end, since programs may be relying on it.
-    pub(super) fn check_none_is_elsewhere(&self, plan: &MovePlan, named: &[String]) -> Result<()> {
+    /// Every cell but the unasked ones, which must not be among those that are `needed`.
+    pub(super) fn ask_every_cell(&self, needed: &[&str]) -> Result<Vec<(Cell, Review)>> {
+        for name in &self.unasked {
+            self.mesh.cell(Some(name))?;
+            if needed.contains(&&**name) {
+                return Err(invalid!("cell {name} takes part in the move, so it must be asked"));
+            }
+        }
+        let mut cells = self.mesh.founded_cells(None)?;
+        cells.retain(|cell| !self.is_unasked(cell));
+        let Attendance { present, missing } = Attendance::of_all(self.mesh, cells, self.timeout)?;
+        missing.check().context(
+            "every cell is asked, since one may know that a volume is not where another lists it. \
+             Wait, or if you trust the cells that give volumes, name the silent one with --unasked",
+        )?;
+        Ok(present)
+    }
+
+    pub(super) fn is_unasked(&self, cell: &Cell) -> bool {
+        self.unasked.iter().any(|name| **name == *cell.name)
+    }
+
+    /// The register may have missed a move, so it vouches for no cell against the record of another that
+    /// was `asked`. A redirect that a move would replace must be followed to its end, since programs may
+    /// be relying on it.
+    pub(super) fn check_none_is_elsewhere(
+        &self,
+        plan: &MovePlan,
+        asked: &[(Cell, Review)],
+    ) -> Result<()> {
         let mut sources = HashMap::new();
         for planned in &plan.0 {
             let route = |cell: &Cell| cell.rules().map(|it| it.lineage().route());
             let source = (planned, route(&planned.from)?, route(&planned.to)?);
             sources.extend(planned.groups.iter().flatten().map(|&volume| (volume, source)));
         }
-        let mut trails = Vec::new();
-        for cell in self.mesh.founded_cells_among(named)? {
+        let (mut trails, mut reviews) = (Vec::new(), HashMap::new());
+        for (cell, review) in asked {
             let at = cell.rules()?.lineage().route();
+            reviews.insert(at, (cell, review));
             let of_others = sources.iter().filter(|(_, (_, source, _))| *source != at);
             trails.extend(of_others.map(|(&volume, _)| Trail::from(volume, at)));
         }
         let starts = Vec::from_iter(trails.iter().map(|trail| trail.at));
-        let silent = Mutex::new(HashMap::new());
-        let patience = self.timeout.min(SIGN_OF_LIFE);
-        trails::follow_by(&mut trails, |at, volumes| {
-            let Some(cell) = self.mesh.cell_on(at).ok().filter(Cell::is_founded) else {
-                return trails::rows_in(self.mesh, at, volumes, self.timeout);
-            };
-            match CellStanding::within(&cell, self.timeout, patience)? {
-                CellStanding::Answering(review) => {
-                    trails::rows_of(&cell, &review, volumes, self.timeout)
-                }
-                CellStanding::GivenUp => Ok(HashMap::new()),
-                CellStanding::Unknown(..) => {
-                    silent.lock().expect("no holder panics").insert(at, cell.name);
-                    Ok(HashMap::new())
-                }
-            }
+        let mut unasked = HashMap::new();
+        for cell in self.mesh.founded_cells(None)?.into_iter().filter(|it| self.is_unasked(it)) {
+            unasked.insert(cell.rules()?.lineage().route(), cell.name);
+        }
+        trails::follow_by(&mut trails, |at, volumes| match reviews.get(&at) {
+            Some((cell, review)) => trails::rows_of(cell, review, volumes, self.timeout),
+            None if unasked.contains_key(&at) => Ok(HashMap::new()),
+            None => trails::rows_in(self.mesh, at, volumes, self.timeout),
         })?;
         let is_live_in = |cell: &Cell, volume| {
             let rows = trails::inspect(cell, &[volume], self.timeout)?;
             anyhow::Ok(matches!(rows.get(&volume), Some(Whereabouts::Here { .. })))
         };
-        let silent = silent.into_inner().expect("no holder panics");
         for (Trail { volume, at, row, .. }, start) in trails.into_iter().zip(starts) {
             let (PlannedMove { from: source, to, .. }, route, destination) = sources[&volume];
             let is_redirected = start == destination && at != start && at != route;
-            if is_redirected
-                && row.is_none()
-                && let Some(third) = silent.get(&at)
-            {
+            if is_redirected && let Some(third) = unasked.get(&at) {
                 return Err(unavailable!(
-                    "cell {}'s redirect for volume {volume} leads to cell {third}, which does not \
-                     answer, so only cell {} says that it has the volume. Wait, send the volumes \
-                     to another cell, or move that one by name",
+                    "cell {}'s redirect for volume {volume} leads to cell {third}, which is not \
+                     asked, so only cell {} says that it has the volume. Wait for it, send the \
+                     volumes to another cell, or move that one by name",
                     to.name,
                     source.name
                 ));

@@ -26,6 +26,8 @@ pub struct Mover<'a> {
     pub grouping: Grouping,
     /// Whether a cell is believed about a volume that the register lacks, if no other disputes it.
     pub moves_unregistered: bool,
+    /// The cells that the operator does without. Every other must answer.
+    pub unasked: Vec<String>,
     /// The most volumes a second, from all cells together.
     pub rate: NonZeroU32,
     /// For each answer, and for each order's volumes to arrive.

@@ -2,10 +2,9 @@
 
 use super::spread::{self, CellLoad};
 use super::{Mover, gateways};
-use crate::asking::attendance::Attendance;
+use crate::asking::latest;
 use crate::asking::leader::Leader;
 use crate::asking::whereabouts::SignedRows;
-use crate::asking::{gaps, latest};
 use crate::cell::Cell;
 use crate::files::keys;
 use crate::records::enrolment;
@@ -104,12 +103,14 @@ impl Mover<'_> {
         if to.iter().any(|name| **name == *from.name) {
             return Err(invalid!("cell {} cannot be drained into itself", from.name));
         }
+        let needed = Vec::from_iter(to.iter().map(String::as_str).chain([&*from.name]));
+        let asked = self.ask_every_cell(&needed)?;
         let (source, mut plan) = (ReviewedCell::new(from.clone(), review)?, MovePlan::default());
         let groups = self.groups_in(&source)?;
         if groups.is_empty() {
-            return self.checked(plan, &Homes::new(), to);
+            return self.checked(plan, &Homes::new(), &asked);
         }
-        let takers = self.takers(to, Some(&source))?;
+        let takers = self.takers(&asked, to, Some(&source))?;
         let mut loads = self.loads_of(&takers)?;
         for group in groups {
             let at = spread::place(&mut loads, group.len() as u64).ok_or_else(|| {
@@ -122,13 +123,14 @@ impl Mover<'_> {
             })?;
             plan.add(from, &takers[at].cell, group);
         }
-        self.checked(plan, &self.homes()?, to)
+        self.checked(plan, &self.homes()?, &asked)
     }
 
     /// Evens out the live volumes of the cells `among`, or of all. Volumes move only between cells
     /// with equal floors, and unless those are named, with one rule of recovery.
     pub fn plan_rebalance(&self, among: &[String]) -> Result<MovePlan> {
-        let (mut others, mut plan) = (self.takers(among, None)?, MovePlan::default());
+        let asked = self.ask_every_cell(&Vec::from_iter(among.iter().map(String::as_str)))?;
+        let (mut others, mut plan) = (self.takers(&asked, among, None)?, MovePlan::default());
         let (count, homes) = (others.len(), self.homes()?);
         let kind = |it: &ReviewedCell| (it.floors(), among.is_empty().then_some(it.recovery));
         while let Some(first) = others.first().map(kind) {
@@ -142,7 +144,7 @@ impl Mover<'_> {
             }
             self.even_out(&equals, &homes, &mut plan)?;
         }
-        self.checked(plan, &homes, among)
+        self.checked(plan, &homes, &asked)
     }
 
     fn even_out(&self, cells: &[ReviewedCell], homes: &Homes, plan: &mut MovePlan) -> Result<()> {
@@ -170,17 +172,19 @@ impl Mover<'_> {
         Ok(())
     }
 
-    /// The cells that can take volumes, from `source` if there is one. All that are `named` must.
-    fn takers(&self, named: &[String], source: Option<&ReviewedCell>) -> Result<Vec<ReviewedCell>> {
+    /// Those of the `asked` cells that can take volumes, from `source` if there is one. All that are
+    /// `named` must.
+    fn takers(
+        &self,
+        asked: &[(Cell, Review)],
+        named: &[String],
+        source: Option<&ReviewedCell>,
+    ) -> Result<Vec<ReviewedCell>> {
         let mut cells = self.mesh.founded_cells_among(named)?;
         cells.retain(|cell| source.is_none_or(|source| source.cell.name != cell.name));
-        let Attendance { present, missing } = Attendance::of(cells, self.timeout)?;
-        if named.is_empty() && source.is_none() {
-            gaps::check_lacks_none_that_these_know(self.mesh, &present)?;
-        }
-        let (mut takers, mut objections) = (Vec::new(), Vec::from_iter(missing.check().err()));
-        for (cell, review) in present {
-            let reviewed = ReviewedCell::new(cell, review)?;
+        let (mut takers, mut objections) = (Vec::new(), Vec::new());
+        for (cell, review) in asked.iter().filter(|it| cells.iter().any(|c| c.name == it.0.name)) {
+            let reviewed = ReviewedCell::new(cell.clone(), review.clone())?;
             let is_unlike = source.is_some_and(|source| source.recovery != reviewed.recovery);
             match self.check_takes(&reviewed, source) {
                 Ok(()) if is_unlike && named.is_empty() => objections.push(invalid!(
@@ -275,7 +279,7 @@ impl Mover<'_> {
     }
 
     /// Makes every check of an ordinary move, once for each pair of cells.
-    fn checked(&self, plan: MovePlan, homes: &Homes, named: &[String]) -> Result<MovePlan> {
+    fn checked(&self, plan: MovePlan, homes: &Homes, asked: &[(Cell, Review)]) -> Result<MovePlan> {
         keys::check_may_sign(&self.signer, "a move of volumes by their ids", |_| false)?;
         let check = |PlannedMove { from, to, .. }: &PlannedMove| {
             latest::check(to)?;
@@ -285,7 +289,7 @@ impl Mover<'_> {
         };
         in_parallel(&plan.0, check).into_iter().collect::<Result<()>>()?;
         self.check_claims(&plan, homes)?;
-        self.check_none_is_elsewhere(&plan, named)?;
+        self.check_none_is_elsewhere(&plan, asked)?;
         gateways::check_reach(self.mesh, plan.0.iter().map(|it| &it.to), self.timeout)?;
         Ok(plan)
     }

@@ -49,7 +49,7 @@ impl Mover<'_> {
         loop {
             self.carry_out(&plan)?;
             done.0.append(&mut plan.0);
-            self.await_moves_into(cell, to)?;
+            self.await_moves_into(cell)?;
             // Some may have been created or have arrived since they were listed.
             let index = leader.review()?.index;
             if leader.census(index)?.total == 0 {
@@ -67,19 +67,12 @@ impl Mover<'_> {
         }
     }
 
-    /// A cordon stops no move that has begun. The register speaks for the cells that are down, and
-    /// for those that `to` leaves out.
-    fn await_moves_into(&self, cell: &Cell, to: &[String]) -> Result<()> {
+    /// A cordon stops no move that has begun. The register speaks for the unasked cells.
+    fn await_moves_into(&self, cell: &Cell) -> Result<()> {
+        self.await_moves_from(&self.ask_every_cell(&[])?, cell.rules()?.lineage())?;
         let cells = self.mesh.founded_cells(None)?;
-        let is_asked = |it: &&Cell| {
-            to.is_empty() || it.name == cell.name || to.iter().any(|name| **name == *it.name)
-        };
-        let asked = cells.iter().filter(is_asked).cloned().collect();
-        let present = Attendance::of(asked, self.timeout)?.present;
-        self.await_moves_from(&present, cell.rules()?.lineage())?;
-        let mut unheard =
-            cells.iter().filter(|it| present.iter().all(|heard| heard.0.name != it.name));
-        unheard.try_for_each(|from| trails::check_have_arrived(self.mesh, from, cell, self.timeout))
+        let mut unasked = cells.iter().filter(|it| self.is_unasked(it));
+        unasked.try_for_each(|from| trails::check_have_arrived(self.mesh, from, cell, self.timeout))
     }
 
     /// Returns once these cells are sending nothing to `target`.
@@ -94,7 +87,9 @@ impl Mover<'_> {
 
     /// Returns once the volumes of [`Self::plan_rebalance`] have arrived.
     pub fn rebalance(&self, among: &[String]) -> Result<MovePlan> {
-        let cells = Attendance::of(self.mesh.founded_cells_among(among)?, self.timeout)?.present;
+        let mut cells = self.mesh.founded_cells_among(among)?;
+        cells.retain(|cell| !self.is_unasked(cell));
+        let cells = Attendance::of(cells, self.timeout)?.present;
         in_parallel(&cells, |(cell, review)| self.resend_what_is_stuck(cell, review));
         let plan = self.plan_rebalance(among)?;
         self.carry_out(&plan)?;

@@ -73,9 +73,9 @@ fn no_command_for_other_cells_opens_a_connection_to_a_dead_one() {
         "order move --volume b0 --to cell2",
         "order move --volume b0 --to cell2",
         "events --volume b0",
-        "cell drain --cell cell2 --to cell1",
+        "cell drain --cell cell2 --unasked main",
         "cell uncordon --cell cell2",
-        "cell rebalance --among cell1,cell2",
+        "cell rebalance --unasked main",
         "order program-floor kv 2 --cell cell1 --yes",
         "order set-program other --volume b0 --yes",
         "order retire --volume c0 --yes",
@@ -150,6 +150,8 @@ fn no_cell_is_called_empty_while_a_volume_is_on_its_way_in() {
     cells.run("volume versions").fails(3, "in transit");
     cells.run("cell drain --cell cell2 --timeout 10").fails(3, "cell1 is still sending it volumes");
     cells.nodes(1).for_each(LocalNode::kill);
-    cells.run("cell drain --cell cell2").fails(3, "\"v0\" is on its way into cell cell2");
-    cells.run("cell drain --cell main").ok();
+    cells
+        .run("cell drain --cell cell2 --unasked cell1")
+        .fails(3, "\"v0\" is on its way into cell cell2");
+    cells.run("cell drain --cell main --unasked cell1").ok();
 }

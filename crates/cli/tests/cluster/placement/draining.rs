@@ -107,7 +107,7 @@ fn no_order_names_a_volume_on_the_word_of_its_cell_against_anothers() {
     }
     cells.await_live([6, 0, 0]);
     cells.nodes(2).for_each(LocalNode::kill);
-    cells.run(drain).fails(3, "every cell must be asked");
+    cells.run(&format!("{drain} --unasked cell2")).fails(3, "every cell must be asked");
 }
 
 #[test]
@@ -164,7 +164,7 @@ fn a_drain_passes_over_a_cell_with_other_floors_or_no_room_or_no_answer() {
     cells.nodes(1).for_each(LocalNode::kill);
     cells.run("cell drain --cell main --to cell1,cell2").fails(3, "are missing");
     cells.run("cell retire --cell main --yes").fails(3, "every cell must learn");
-    cells.run("cell drain --cell main").ok();
+    cells.run("cell drain --cell main --unasked cell1").ok();
     assert_eq!(cells.cell_of("v0"), "cell2");
 }
 

@@ -75,11 +75,36 @@ fn with_a_disputed_volume() -> ThreeCells {
 }
 
 #[test]
-#[should_panic = "the disputed volume moved"]
-fn known_issue_a_drain_doubts_the_register_though_the_cell_that_knows_better_is_down() {
+fn no_volume_moves_while_the_cell_that_may_know_better_is_silent_or_takes_no_part() {
+    let cells = with_a_disputed_volume();
+    cells.create("w", 3, "main");
+    cells.run("cell drain --cell main --to cell1").fails(2, "another cell's record says otherwise");
+    cells.nodes(2).for_each(LocalNode::kill);
+    let drain = "drain --cell main";
+    for words in
+        [drain, &format!("{drain} --to cell1"), "rebalance", "rebalance --among main,cell1"]
+    {
+        cells.run(&format!("cell {words}")).fails(3, "--unasked");
+    }
+    for (words, why) in [
+        ("drain --cell main --unasked main", "must be asked"),
+        ("drain --cell main --to cell2 --unasked cell2", "must be asked"),
+        ("rebalance --among main,cell2 --unasked cell2", "must be asked"),
+        ("rebalance --unasked cell3", "cell3"),
+        ("retire --cell main --yes --unasked cell2", "--unasked"),
+    ] {
+        cells.run(&format!("cell {words}")).fails(2, why);
+    }
+    let live = cells.run("volume list --cell cell1 --json").ok().json()["volumes"].take();
+    assert_eq!(live, serde_json::json!([]));
+}
+
+#[test]
+fn limit_a_drain_believes_its_cell_against_one_that_is_unasked() {
     let cells = with_a_disputed_volume();
     cells.nodes(2).for_each(LocalNode::kill);
-    assert_ne!(cells.run("cell drain --cell main").code, Some(0), "the disputed volume moved");
+    cells.run("cell drain --cell main --unasked cell2").ok();
+    assert_eq!(cells.cell_of("v0"), "cell1");
 }
 
 #[test]
@@ -100,10 +125,12 @@ fn a_drain_replaces_no_redirect_that_leads_to_a_silent_cell() {
     // For all that the others can show, v0 has gone back there.
     cells.nodes(2).for_each(LocalNode::kill);
     for drain in ["cell drain --cell main", "cell drain --cell main --to cell1"] {
-        cells.run(drain).fails(3, "leads to cell cell2, which does not answer");
+        cells
+            .run(&format!("{drain} --unasked cell2"))
+            .fails(3, "leads to cell cell2, which is not");
     }
     cells.run("order move --volume v0 --to cell1").ok();
-    cells.run("cell drain --cell main").ok();
+    cells.run("cell drain --cell main --unasked cell2").ok();
     assert_eq!(cells.cell_of("w0"), "cell1");
 }
 
