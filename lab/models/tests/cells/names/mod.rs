@@ -1,6 +1,7 @@
 //! No name has two volumes, or boots empty after use.
 
 mod model;
+mod requests;
 
 use crate::breaks;
 use model::{BOOTS_EMPTY, FALSE_REFUSAL, NEVER_BOOTS, Names, RETIRED_KEY, TWO_VOLUMES};
