@@ -109,6 +109,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [A model of quorum writes](quorum-model.md) | Does the real round logic keep its promises in every order of events? |
 | | [A cell's life](a-cells-life.md) | How are cells rebalanced, drained and retired, and what does a command do beside a dead one? |
 | | [Tagged names](tagged-names.md) | How does creating a volume touch one cell, and where does its time go? |
+| | [Who owns a new name](request-ids.md) | How does `--new` tell a retry from a second tenant? |
 | | [Floors in many cells](floors-in-many-cells.md) | How do cells and directories stay in step, when neither a cell nor a host is believed? |
 | | [Pending and withdrawn floors](pending-floors.md) | How do copies of a mesh directory agree on what was withdrawn? |
 | | [A cell's standing](a-cells-standing.md) | What may a command conclude from a cell's silence? |

@@ -1,6 +1,6 @@
 # With `--cell` or its variable, `--new` signed another program's live volume
 
-Status: fixed, but for a mesh of one cell
+Status: fixed; a lone cell's unbooted names are a limit
 
 Found by: a tester who ran a fleet of ten cells as a new user
 
@@ -64,3 +64,8 @@ That name can then pass for new elsewhere until it boots.
 **Open: a retry elsewhere after the last entry.** A command that is killed between its last entry and its exit has done all its work, and the cell cannot tell it from one that exited 0.
 To accept its retry from another directory would accept a second tenant too. A third entry would only move that moment. Its own directory can repeat it, and any other can take the name up with `--cell` and no `--new`.
 The test is `known_issue_a_command_that_is_killed_after_its_last_entry_is_retried_elsewhere`.
+
+## Request ids
+
+Release 0.7 replaces the two entries with [a request id](../request-ids.md). That ends the race, the silent cell and the lost retry, from level 6.
+The tests are in `births/requests.rs` and `upgrade/new_names.rs`. `limit_two_directories_of_a_lone_cell_both_create_a_name_until_it_boots` shows what remains.

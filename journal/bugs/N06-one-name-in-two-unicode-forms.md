@@ -1,6 +1,6 @@
 # One zone in two Unicode forms counted as two
 
-Status: fixed
+Status: fixed; a resemblance to an older name that only another directory knows is a limit
 
 Found by: a tester who ran a fleet of ten cells as a new user
 
@@ -46,3 +46,8 @@ The test is `an_ascii_name_is_refused_if_only_the_cell_has_its_twin_in_another_s
 `known_issue_so_is_one_whose_twin_has_words_of_several_scripts`.
 
 **What the tester of the latest fix tried, before any later mending.** Five Cyrillic twins were refused from another directory. A word with a digit or a capital I is still missed (X457).
+
+## New names are ASCII
+
+Release 0.7 deletes the rules on a new name's own spelling, and [takes only ASCII](../request-ids.md#names-are-ascii). The tests are `no_new_volume_program_or_prefix_goes_beyond_ascii`,
+and `limit_a_name_may_resemble_an_older_one_that_only_another_directory_knows` for what remains.

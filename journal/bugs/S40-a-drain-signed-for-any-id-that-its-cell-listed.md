@@ -1,6 +1,6 @@
 # A drain signed an order for any id that its cell listed
 
-Status: fixed, unless the cell that has the volume is down or is not asked, and the new cell has never had it
+Status: fixed, unless `--unasked` names the cell that has the volume, and the new cell has never had it
 Found by: a model that read rule 9 of [the model of many cells](../many-cells-model.md), which no search covers
 
 **How it showed.** A cell's key writes to another cell only with the operator's order, which confines a compromised cell to the volumes that it was given.
@@ -62,3 +62,8 @@ What remains misleads only the manifests that the outdated register signs, and t
 **Cost.** A volume that went from B through C to A cannot be drained back to B while C is down. A move by name first asks the new cell about its volumes.
 
 **What the tester of that work tried, before any later mending.** Only read. The new checks refused no honest drain or move in those runs. No compromised cell was played.
+
+## Every cell is asked
+
+From release 0.7 a drain or a rebalance [exits 3 beside a silent cell](../request-ids.md#a-drain-asks-every-cell), unless `--unasked` names it. The tests are
+`no_volume_moves_while_the_cell_that_may_know_better_is_silent_or_takes_no_part`, and `limit_a_drain_believes_its_cell_against_one_that_is_unasked` for what remains.

@@ -1,6 +1,6 @@
 # `--new` refused a name that it had itself created
 
-Status: fixed
+Status: fixed, and its mechanism and test have since given way to [request ids](../request-ids.md)
 Found by: the second tester of the fixes for several cells
 
 **How it showed.** Two jobs in one directory entered batches that shared a name. The slower one's own name was then called not new, for good.

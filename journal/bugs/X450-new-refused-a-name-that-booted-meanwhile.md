@@ -1,6 +1,6 @@
 # `--new` refused its own name if that booted before the command ended
 
-Status: fixed
+Status: fixed, and its mechanism and test have since given way to [request ids](../request-ids.md)
 Found by: the tester of the redesign of `--new` and of pending floors
 
 **How it showed.** A program was launched as soon as its manifest was there. The command exited 2, and so did its retry. It came with the last fix of N03, and is in no release.

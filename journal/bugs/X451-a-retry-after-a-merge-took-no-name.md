@@ -1,6 +1,6 @@
 # A `--new` that was retried after a merge never took its name
 
-Status: fixed
+Status: fixed, and its mechanism and test have since given way to [request ids](../request-ids.md)
 Found by: the tester of the redesign of `--new` and of pending floors
 
 **How it showed.** A third directory could then call the name new too. It came with the last fix of N03, and is in no release.

@@ -1,6 +1,6 @@
 # A merged note of an unfinished `--new` failed later ones
 
-Status: fixed
+Status: fixed, and its mechanism and test have since given way to [request ids](../request-ids.md)
 Found by: the second tester of `--new` and of pending floors
 
 **How it showed.** A list that had the name was refused, even after another merge. It came with X451's fix.

@@ -4,13 +4,11 @@ use crate::cell::CellIdentity;
 use crate::consensus::Consensus;
 use crate::failure_detector::FailureDetector;
 use crate::output::Output;
-use crate::state::{Body, Entry, Outcome, State};
+use crate::state::{AnyEntry, Body, Entry, Outcome, State};
 use crate::view::cell_view;
 use std::collections::VecDeque;
-use std::sync::Arc;
 use tallyguard_protocol::admin::{AdminReply, Review};
 use tallyguard_protocol::ids::Hash;
-use tallyguard_protocol::naming::SignedEntry;
 use tallyguard_protocol::order::{OrderRefused, Receipt};
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::status::Condition;
@@ -38,7 +36,7 @@ pub(crate) enum PendingReply {
     /// The receipt says what holds once the log has come this far, whichever copy made it so.
     EntryReceipt {
         subject: Hash,
-        signed: Arc<SignedEntry>,
+        signed: AnyEntry,
     },
 }
 
@@ -147,7 +145,7 @@ impl AdminProposals {
                 }
                 PendingReply::Refusal(ref why) => Some(AdminReply::Refused(why.clone())),
                 PendingReply::EntryReceipt { subject, ref signed } => {
-                    Some(match state.plan_entry(signed) {
+                    Some(match state.plan_entry(signed.terms()) {
                         Ok(missing) if !missing.is_empty() => AdminReply::NotLeader,
                         planned => AdminReply::Receipt(
                             cell.sign(Receipt { subject, outcome: planned.map(drop) }),

@@ -11,7 +11,7 @@ use crate::founding::{
     Cargo, Charter, DraftError, LogPart, LogReport, LoggedFloors, Offer, OperatorRecords,
 };
 use crate::ids::{Hash, Lineage, MachineTag, MemberId, ProgramId, Signature, VolumeId};
-use crate::naming::{NamingReport, SignedEntry};
+use crate::naming::{NamingReport, SignedCreation, SignedEntry};
 use crate::order::{Halt, ListedOrder, MovingVolume, Receipt, RootHalt, SignedOrder, SurvivorHalt};
 use crate::record::VolumeState;
 use crate::signed::{Signed, Statement};
@@ -87,6 +87,8 @@ pub enum AdminRequest {
     Keeper,
     /// Any member answers with [`AdminReply::ClosedFloors`]. From level 6.
     ClosedFloors { nonce: Hash },
+    /// The leader answers with [`AdminReply::Receipt`]. It may be repeated at any time. From level 7.
+    Create(Box<SignedCreation>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -241,6 +243,7 @@ impl AdminRequest {
             Self::Inspect { .. }
                 | Self::Order(_)
                 | Self::Enter(_)
+                | Self::Create(_)
                 | Self::Import(_)
                 | Self::Review { .. }
                 | Self::Activate(_)
@@ -253,6 +256,7 @@ impl AdminRequest {
         match self {
             Self::Order(order) => order.trim(authority),
             Self::Enter(entry) => entry.trim(authority),
+            Self::Create(creation) => creation.trim(authority),
             Self::Import(batch) => batch.trim(authority),
             Self::Activate(activation) => activation.trim(authority),
             Self::ActivateSuccessor(activation, confirmation) => {

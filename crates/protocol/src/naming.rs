@@ -1,7 +1,8 @@
 //! Creating volumes in a mesh of several cells.
 //!
 //! A name has another id in each cell, so no cell can tell that it is in use in another. Instead each
-//! cell is restricted to the names that end in its own [`Tag`], and a [`VolumeEntry`] creates those.
+//! cell is restricted to the names that end in its own [`Tag`], and a [`VolumeCreation`] creates
+//! those. Below level 7 a [`VolumeEntry`] does.
 
 use crate::authority::{Authority, Delegated};
 use crate::floors::FloorLevels;
@@ -17,6 +18,7 @@ use std::num::NonZeroU32;
 
 pub const TAGS_FROM_LEVEL: u8 = 5;
 pub const TICKETS_FROM_LEVEL: u8 = 6;
+pub const CREATIONS_FROM_LEVEL: u8 = 7;
 
 /// What ends every name that one identity of a restricted cell creates.
 ///
@@ -68,15 +70,31 @@ pub struct VolumeEntry {
 
 pub type SignedEntry = Delegated<VolumeEntry>;
 
-/// Stands for the command that calls a name new. Once one has taken the name, it is new to no other.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+/// Gives each of these names an empty record that bears the ticket, unless any has a record which is in
+/// use or does not bear it. Like a [`VolumeEntry`], it has no number, and no refusal is final.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeCreation {
+    pub cell: CellId,
+    pub names: Vec<String>,
+    /// Whom the records belong to from the start. A verifier's names none.
+    pub program: Option<String>,
+    pub ticket: EntryTicket,
+    /// Keeps a host from passing off an earlier receipt, from before a name was used.
+    pub nonce: Hash,
+}
+
+pub type SignedCreation = Delegated<VolumeCreation>;
+
+/// Stands for the command that calls a name new, and for its retries. A name that has one is new to no other.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct EntryTicket(NonZeroU32);
 
+/// At level 6, the two together do what a [`VolumeCreation`] does, but for a record with no ticket.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum EntryStep {
-    /// Leaves the names free for any retry.
+    /// Refuses a name that is in use, and puts the ticket on none.
     Begin,
-    /// The last thing that a command does.
+    /// Puts the ticket on each unused name, and passes over one that is in use.
     Take,
 }
 
@@ -92,6 +110,10 @@ impl EntryStep {
 impl EntryTicket {
     pub fn new(seed: Hash) -> Self {
         Self(NonZeroU32::new(u32::from_be_bytes(prefix(&seed.0))).unwrap_or(NonZeroU32::MIN))
+    }
+
+    pub fn of_request(id: &str) -> Self {
+        Self::new(Hash::of("tallyguard request id", id))
     }
 
     /// The ticket, the step's label and 16 random bytes.
@@ -128,9 +150,23 @@ impl Statement for VolumeEntry {
     const KIND: &'static str = "entry of volumes";
 
     fn is_within(&self, limits: &Limits) -> bool {
-        limits.orders.contains(&OrderKind::SetProgram)
-            && self.names.iter().all(|name| limits.allow_volume(name))
-            && self.program.as_ref().is_none_or(|program| limits.allow_program(program))
+        limits.allow_entry(&self.names, self.program.as_deref())
+    }
+}
+
+impl Statement for VolumeCreation {
+    const KIND: &'static str = "creation of volumes";
+
+    fn is_within(&self, limits: &Limits) -> bool {
+        limits.allow_entry(&self.names, self.program.as_deref())
+    }
+}
+
+impl Limits {
+    pub fn allow_entry(&self, names: &[String], program: Option<&str>) -> bool {
+        self.orders.contains(&OrderKind::SetProgram)
+            && names.iter().all(|name| self.allow_volume(name))
+            && program.is_none_or(|program| self.allow_program(program))
     }
 }
 

@@ -142,7 +142,7 @@ pub enum Action {
         /// Keeps two operators from each taking the receipt of one order for their own.
         nonce: Hash,
     },
-    /// From now on only a [`crate::naming::VolumeEntry`] creates a volume, and `Enter` is refused.
+    /// From now on only the requests of [`crate::naming`] create a volume, and `Enter` is refused.
     Restrict,
     /// Gives this identity of a restricted cell its one [`crate::naming::Tag`].
     Tag {

@@ -32,6 +32,8 @@ pub enum Bug {
     FloorNeverCloses,
     RefusalLeavesNumberFree,
     EntryIgnoresTheTag,
+    CreationIgnoresTheTicket,
+    CreationTakesAnUntakenName,
     RestrictedCellTakesOldEntries,
     RecoveryIgnoresLaterBallot,
     RecoveryDropsGuards,

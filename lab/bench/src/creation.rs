@@ -8,12 +8,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 use tallyguard_ops::asking::gaps;
 use tallyguard_ops::files::document::{exists, read_text, replace_file};
-use tallyguard_ops::volumes::births::{self, NotNew};
+use tallyguard_ops::volumes::births::{self, NewName, NotNew};
 use tallyguard_ops::volumes::full_names::TaggedCell;
 use tallyguard_ops::volumes::tagging;
 use tallyguard_ops::{in_parallel, invalid};
-use tallyguard_protocol::ids::Hash;
-use tallyguard_protocol::naming::Tag;
+use tallyguard_protocol::naming::{EntryTicket, Tag};
 use tallyguard_protocol::order::BENCHMARK_PROGRAM;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -62,6 +61,7 @@ impl Setup<'_> {
     /// Enters this part's volumes in the cells that have a tag.
     pub fn create_volumes(&self) -> Result<()> {
         let (workload, site) = (&self.plan.workload, self.site);
+        let ticket = EntryTicket::of_request(BENCHMARK_PROGRAM);
         let enter = |(number, cell): (usize, _)| {
             let Some(tag) = site.cells[number].tag else { return Ok(()) };
             let is_ours = |&it: &usize| {
@@ -70,12 +70,13 @@ impl Setup<'_> {
             let programs = (0..workload.fleet.programs).filter(is_ours);
             let names =
                 Vec::from_iter(programs.map(|it| tag.name(&crate::volume_name(self.run, it))));
-            births::enter(
+            let new = |name| NewName { name, ticket, needs_proof: false };
+            let names = Vec::from_iter(names.iter().map(new));
+            births::create(
                 &site.dir,
                 &site.signer,
                 &cell,
                 (&names, Some(BENCHMARK_PROGRAM)),
-                Hash::random,
                 TIMEOUT,
             )
         };

@@ -17,7 +17,7 @@ use tallyguard_protocol::ids::{Hash, VolumeId};
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::limits::{Limits, OrderKind};
 use tallyguard_protocol::manifest::{Manifest, MeasuredFile, Role, SignedManifest};
-use tallyguard_protocol::naming::VolumeEntry;
+use tallyguard_protocol::naming::{EntryTicket, VolumeCreation, VolumeEntry};
 use tallyguard_protocol::order::{Action, Halt, Order, RootHalt, SurvivorHalt};
 use tallyguard_protocol::record::Record;
 use tallyguard_protocol::signed::Signed;
@@ -164,6 +164,11 @@ fn entry() -> VolumeEntry {
     VolumeEntry { cell: FIXTURE.cell.charter.id(), names, program, nonce: Hash([4; 32]) }
 }
 
+fn creation() -> VolumeCreation {
+    let VolumeEntry { cell, names, program, nonce } = entry();
+    VolumeCreation { cell, names, program, ticket: EntryTicket::of_request("a"), nonce }
+}
+
 fn admin_requests() -> Vec<AdminRequest> {
     let (bed, cell) = (&FIXTURE.bed, &FIXTURE.cell);
     let offer = Offer {
@@ -192,6 +197,7 @@ fn admin_requests() -> Vec<AdminRequest> {
         AdminRequest::Activate(Box::new(bed.signer.sign(Activation::of(&cell.charter)))),
         AdminRequest::Order(Box::new(bed.signer.sign(order()))),
         AdminRequest::Enter(Box::new(bed.signer.sign(entry()))),
+        AdminRequest::Create(Box::new(bed.signer.sign(creation()))),
         AdminRequest::Import(Box::new(FromCell {
             certificate: cell.charter.certificate.clone(),
             statement,
@@ -247,6 +253,7 @@ fn is_believed(request: &AdminRequest) -> bool {
         }
         AdminRequest::Order(signed) => signed.verify(authority).ok().map(|it| *it == order()),
         AdminRequest::Enter(signed) => signed.verify(authority).ok().map(|it| *it == entry()),
+        AdminRequest::Create(signed) => signed.verify(authority).ok().map(|it| *it == creation()),
         AdminRequest::Import(signed) => signed.verify(authority).ok().map(|(_, it)| *it == batch()),
     };
     assert_ne!(is_genuine, Some(false), "a forgery passed");

@@ -7,6 +7,7 @@ use serde_json::json;
 use std::path::Path;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::files::document::Document;
+use tallyguard_ops::policy::zones;
 use tallyguard_ops::records::enrolment;
 use tallyguard_ops::succession::{founding, install, signing};
 use tallyguard_ops::volumes::siblings;
@@ -85,6 +86,9 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
                 (_, true) => RecoveryRule::WithNewManifests,
                 _ => RecoveryRule::Allowed,
             };
+            for seat in &cell.seats {
+                zones::check(&mesh, &cell, &seat.zone, args.timeout.timeout)?;
+            }
             let lineage = founding::define(&mesh, &cell, voters, recovery)?.lineage();
             let next = "Next, sign the nodes' manifest with `tallyguard manifest node`.";
             let text = format!("cell {} has lineage {lineage}\n{next}", cell.name);

@@ -1,10 +1,11 @@
 use crate::args::{CellArg, SignerArg, TimeoutArg, VolumesArg};
 use crate::output::OutputMode;
+use clap::builder::NonEmptyStringValueParser;
 use serde_json::json;
 use std::path::PathBuf;
 use tallyguard_ops::files::image::NODE_ARGS;
-use tallyguard_ops::manifests::{self, Hints, Release, below_floors};
-use tallyguard_ops::volumes::old_cells;
+use tallyguard_ops::manifests::{self, Hints, Newness, Release, below_floors};
+use tallyguard_ops::volumes::{old_cells, without_long_destroyed};
 use tallyguard_pack::Invocation;
 use tallyguard_protocol::ids::CellId;
 use tallyguard_serve::logging;
@@ -53,10 +54,15 @@ enum Verb {
         // Gains signing names that the register lacks; nothing to measure. Off, since an old
         // register would give a used name an empty volume. Turn it on to create volumes. See
         // journal/volume-register.md.
-        /// The volumes that the register lacks are new, and one that is in use is refused. A mesh of
+        /// Create the volumes, and sign nothing if another command has created one of them. A mesh of
         /// several cells needs this, and names from `volume name`.
         #[arg(long)]
         new: bool,
+        /// Your id for this creation, such as an order number. With the same id it can be run again,
+        /// in any mesh directory, until a volume boots. Never give two tenants one id.
+        #[arg(long, value_name = "ID", requires = "new")]
+        #[arg(value_parser = NonEmptyStringValueParser::new())]
+        request: Option<String>,
         // Gains a second program for a volume; nothing to measure. Off, so that a wrong name is
         // caught at signing. Turn it on for a checker of your own. See journal/shutting-out.md.
         /// The program only verifies disks and never claims, so the volumes may be another's.
@@ -108,6 +114,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             name,
             volumes,
             new,
+            request,
             verifier,
             identities,
             timeout,
@@ -120,7 +127,10 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             let files = manifests::measure_files(&files, &args)?;
             let release = Release { program: name, image: hash, args, files, security_version };
             let hints = Hints {
-                new,
+                newness: match new {
+                    true => Newness::All { request: request.as_deref() },
+                    false => Newness::Unstated,
+                },
                 cell,
                 // An exported variable must not keep a release from other cells' volumes.
                 cell_is_binding: is_cell_flagged,
@@ -130,11 +140,10 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
                 earlier_manifests: Some(&out),
                 timeout: timeout.timeout,
             };
-            let volumes = tallyguard_ops::volumes::without_long_destroyed(
-                &mesh,
-                volumes.read()?,
-                timeout.timeout,
-            )?;
+            let volumes = match new {
+                true => volumes.read()?,
+                false => without_long_destroyed(&mesh, volumes.read()?, timeout.timeout)?,
+            };
             let keep = |signed: &[_]| {
                 if let count @ 1.. = below_floors::check_programs(&mesh, signed, &out)? {
                     logging::say(format_args!(

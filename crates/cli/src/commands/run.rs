@@ -157,7 +157,7 @@ fn sign(mesh: &MeshDir, args: &Args, volume: String) -> Result<SignedManifest> {
         return Err(Failure::usage(why).into());
     }
     let release = args.program.release(&args.args, &args.files)?;
-    let hints = manifests::Hints::all_new(args.timeout);
+    let hints = manifests::Hints::creating_unlisted(args.timeout);
     Ok(manifests::sign_programs(mesh, &mesh.signer(None)?, &release, &[volume], hints, |_| Ok(()))?
         .remove(0))
 }

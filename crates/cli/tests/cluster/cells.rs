@@ -31,13 +31,18 @@ impl TwoCells {
         self.mesh.command(&words.split(' ').collect::<Vec<_>>())
     }
 
-    /// Signs `kv` for these volumes, and lists them for [`Self::move_all`].
+    /// Signs `kv` for these volumes, and lists them for [`Self::move_all`]. With `--cell`, they are new.
     fn sign(&self, volumes: &[&str], flags: &[&str]) {
         std::fs::write(self.mesh.scratch("volumes.txt"), volumes.join("\n")).unwrap();
         let mut sign = self.operator(
             "manifest program --name kv --security-version 1 --volumes volumes.txt --out manifests",
         );
-        run(sign.args(flags).args(["--new", "--image", BINARY, "--", "enclave", "kv"])).ok();
+        let new = flags.iter().any(|flag| flag.starts_with("--cell"));
+        run(sign
+            .args(flags)
+            .args(new.then_some("--new"))
+            .args(["--image", BINARY, "--", "enclave", "kv"]))
+        .ok();
     }
 
     fn move_all(&self, to: usize) -> Command {
@@ -112,7 +117,7 @@ impl TwoCells {
 #[test]
 fn signing_spreads_new_volumes_over_the_cells() {
     let (cells, volumes) = (TwoCells::start(), ["a", "b", "c", "d"]);
-    cells.sign(&volumes, &[]);
+    cells.sign(&volumes, &["--new"]);
     cells.load(&volumes).stop_unharmed();
     assert_eq!(cells.of_cells("/view/volumes"), [2, 2]);
 }

@@ -4,13 +4,12 @@ use super::Member;
 use crate::admin_proposals::PendingReply;
 use crate::failure_detector::FailureDetector;
 use crate::quorum::Waiter;
-use crate::state::{Body, Vetted};
+use crate::state::{AnyEntry, Body, Vetted};
 use std::sync::Arc;
 use tallyguard_protocol::activation::{Activation, RootConfirmation, SignedActivation};
 use tallyguard_protocol::admin::AdminReply;
 use tallyguard_protocol::census::ReleaseCount;
 use tallyguard_protocol::ids::{Hash, VolumeId};
-use tallyguard_protocol::naming::SignedEntry;
 use tallyguard_protocol::order::{Action, Receipt, SignedOrder};
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::signed::{Signed, Statement, Untrusted};
@@ -23,7 +22,7 @@ pub(crate) enum AdminProposal {
     Review { nonce: Hash },
     Activate(Box<SignedActivation>, Option<Signed<RootConfirmation>>),
     Order(Box<SignedOrder>),
-    Enter(Box<SignedEntry>),
+    Enter(AnyEntry),
     Import(Box<FromCell<MigrationBatch>>),
 }
 
@@ -74,7 +73,7 @@ impl<T> Member<T> {
                 self.vet_order(&order, failure_detector)
                     .map(|(body, subject)| (body, PendingReply::OrderReceipt { subject, sequence }))
             }
-            AdminProposal::Enter(entry) => self.vet_entry(entry.into()),
+            AdminProposal::Enter(entry) => self.vet_entry(entry),
             AdminProposal::Import(batch) => match self.vet_import(&batch) {
                 Ok(vetted) => Ok(vetted),
                 Err(refusal) => return Some(AdminReply::Refused(refusal)),
@@ -169,15 +168,14 @@ impl<T> Member<T> {
     }
 
     /// Anyone can replay an entry, so the log gets it only if it would change something.
-    fn vet_entry(&self, signed: Arc<SignedEntry>) -> Result<(Body, PendingReply), Untrusted> {
-        let entry = signed.verify(self.cell.authority())?;
-        if entry.cell != self.cell.certificate().id() {
+    fn vet_entry(&self, signed: AnyEntry) -> Result<(Body, PendingReply), Untrusted> {
+        let subject = signed.verify(self.cell.authority())?;
+        if signed.terms().cell != self.cell.certificate().id() {
             return Err(Untrusted::OtherCell("entry of volumes"));
         }
-        let subject = entry.hash();
         let is_news = !self.admin_proposals.has_entry(subject)
-            && self.state().plan_entry(&signed).is_ok_and(|new| !new.is_empty());
-        let body = if is_news { Body::Enter(signed.clone()) } else { Body::Empty };
+            && self.state().plan_entry(signed.terms()).is_ok_and(|new| !new.is_empty());
+        let body = if is_news { signed.clone().into_body() } else { Body::Empty };
         Ok((body, PendingReply::EntryReceipt { subject, signed }))
     }
 

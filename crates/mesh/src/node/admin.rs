@@ -3,6 +3,7 @@
 use super::{Node, NodeStage};
 use crate::member::AdminProposal;
 use crate::output::Output;
+use crate::state::AnyEntry;
 use crate::state::State;
 use crate::view::cell_view;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest, PAGE_ITEMS, Page};
@@ -124,7 +125,12 @@ impl<T> Node<T> {
                 self.admin_proposal(AdminProposal::Activate(order, Some(confirmation)), ticket)
             }
             AdminRequest::Order(order) => self.admin_proposal(AdminProposal::Order(order), ticket),
-            AdminRequest::Enter(entry) => self.admin_proposal(AdminProposal::Enter(entry), ticket),
+            AdminRequest::Enter(it) => {
+                self.admin_proposal(AdminProposal::Enter(AnyEntry::Entry(it.into())), ticket)
+            }
+            AdminRequest::Create(it) => {
+                self.admin_proposal(AdminProposal::Enter(AnyEntry::Creation(it.into())), ticket)
+            }
             AdminRequest::Naming { nonce } => Some(self.report_naming(nonce)),
             AdminRequest::Import(batch) => {
                 self.admin_proposal(AdminProposal::Import(batch), ticket)

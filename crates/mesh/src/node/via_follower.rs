@@ -10,12 +10,11 @@ use super::{Node, NodeStage};
 use crate::message::Message;
 use crate::output::Output;
 use crate::round_trip::{RoundTrip, Timeout};
-use crate::state::level_of_request;
+use crate::state::{EntryTerms, level_of_request};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest, Review};
 use tallyguard_protocol::ids::{Hash, MemberId, PublicKey};
-use tallyguard_protocol::naming::SignedEntry;
 use tallyguard_protocol::order::{Receipt, SignedOrder};
 use tallyguard_protocol::signed::{Statement, Untrusted};
 use tallyguard_protocol::transfer::{FromCell, MigrationBatch};
@@ -110,6 +109,7 @@ impl<T> Node<T> {
         match request {
             AdminRequest::Order(order) => order.verify(self.authority()).map(drop),
             AdminRequest::Enter(entry) => entry.verify(self.authority()).map(drop),
+            AdminRequest::Create(creation) => creation.verify(self.authority()).map(drop),
             _ => Ok(()),
         }
     }
@@ -164,7 +164,10 @@ impl<T> Node<T> {
             AdminRequest::Order(it) if self.is_next_order(it) => {
                 PacedKind::Orders(it.delegation().key)
             }
-            AdminRequest::Enter(it) if self.would_create(it) => {
+            AdminRequest::Enter(it) if self.would_create(&request, (&**it).into()) => {
+                PacedKind::Entries(it.delegation().key)
+            }
+            AdminRequest::Create(it) if self.would_create(&request, (&**it).into()) => {
                 PacedKind::Entries(it.delegation().key)
             }
             AdminRequest::Import(it) if self.is_from_a_cell(it) => {
@@ -196,10 +199,10 @@ impl<T> Node<T> {
         })
     }
 
-    fn would_create(&self, signed: &SignedEntry) -> bool {
+    fn would_create(&self, request: &AdminRequest, terms: EntryTerms) -> bool {
         self.stage.cell().is_some_and(|(_, state)| {
-            signed.verify(self.authority()).is_ok()
-                && state.plan_entry(signed).is_ok_and(|new| !new.is_empty())
+            self.check_signer_of(request).is_ok()
+                && state.plan_entry(terms).is_ok_and(|new| !new.is_empty())
         })
     }
 

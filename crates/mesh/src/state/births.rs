@@ -4,17 +4,96 @@
 //! name instead, until it is restricted.
 
 use super::orders::check_count;
-use super::{Outcome, Row, State, StateMachine};
+use super::{Body, Outcome, Row, State, StateMachine};
 use std::collections::BTreeSet;
-use std::sync::LazyLock;
-use tallyguard_protocol::ids::{CellId, ProgramId, VolumeId};
-use tallyguard_protocol::naming::{EntryStep, EntryTicket, Naming, SignedEntry, Tag, VolumeEntry};
+use std::sync::{Arc, LazyLock};
+use tallyguard_protocol::authority::{Authority, Delegation};
+use tallyguard_protocol::ids::{CellId, Hash, ProgramId, VolumeId};
+use tallyguard_protocol::naming::{
+    EntryStep, EntryTicket, Naming, SignedCreation, SignedEntry, Tag,
+};
 use tallyguard_protocol::order::{
     BENCHMARK_PROGRAM, ENTERED_ONLY, MovingVolume, OrderRefused, SignedOrder,
 };
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::{Command, Record, VolumeState};
+use tallyguard_protocol::signed::{Statement, Untrusted};
 use tallyguard_protocol::transfer::Binding;
+
+/// Either kind of request for new volumes.
+#[derive(Clone)]
+pub(crate) enum AnyEntry {
+    Entry(Arc<SignedEntry>),
+    Creation(Arc<SignedCreation>),
+}
+
+impl AnyEntry {
+    /// Returns the subject of its receipt.
+    pub fn verify(&self, authority: &Authority) -> Result<Hash, Untrusted> {
+        match self {
+            Self::Entry(signed) => signed.verify(authority).map(Statement::hash),
+            Self::Creation(signed) => signed.verify(authority).map(Statement::hash),
+        }
+    }
+
+    pub fn terms(&self) -> EntryTerms<'_> {
+        match self {
+            Self::Entry(signed) => EntryTerms::from(&**signed),
+            Self::Creation(signed) => EntryTerms::from(&**signed),
+        }
+    }
+
+    pub fn into_body(self) -> Body {
+        match self {
+            Self::Entry(signed) => Body::Enter(signed),
+            Self::Creation(signed) => Body::Create(signed),
+        }
+    }
+}
+
+/// What either kind asks for.
+#[derive(Clone, Copy)]
+pub(crate) struct EntryTerms<'a> {
+    pub cell: CellId,
+    names: &'a [String],
+    program: Option<ProgramId>,
+    signer: &'a Delegation,
+    rule: TicketRule,
+}
+
+#[derive(Clone, Copy)]
+enum TicketRule {
+    /// Release 0.5's entries have no ticket.
+    Begin(Option<EntryTicket>),
+    Take(EntryTicket),
+    Create(EntryTicket),
+}
+
+impl<'a> From<&'a SignedEntry> for EntryTerms<'a> {
+    fn from(signed: &'a SignedEntry) -> Self {
+        let (entry, signer) = (signed.unverified(), signed.delegation());
+        let rule = match (entry.step(), entry.ticket()) {
+            (Some(EntryStep::Take), Some(ticket)) => TicketRule::Take(ticket),
+            (_, ticket) => TicketRule::Begin(ticket),
+        };
+        let program = entry.program.as_deref().map(ProgramId::new);
+        Self { cell: entry.cell, names: &entry.names, program, signer, rule }
+    }
+}
+
+impl<'a> From<&'a SignedCreation> for EntryTerms<'a> {
+    fn from(signed: &'a SignedCreation) -> Self {
+        let (it, signer) = (signed.unverified(), signed.delegation());
+        let program = it.program.as_deref().map(ProgramId::new);
+        Self {
+            cell: it.cell,
+            names: &it.names,
+            program,
+            signer,
+            rule: TicketRule::Create(it.ticket),
+        }
+    }
+}
 
 impl State {
     pub fn naming(&self) -> Option<&Naming> {
@@ -54,33 +133,22 @@ impl State {
     }
 
     /// The volumes that this vetted entry would create or take now, or why it would be refused.
-    pub fn plan_entry(&self, signed: &SignedEntry) -> Result<BTreeSet<VolumeId>, OrderRefused> {
-        let (entry, signer) = (signed.unverified(), signed.delegation());
-        check_count(&entry.names)?;
+    pub(crate) fn plan_entry(&self, terms: EntryTerms) -> Result<BTreeSet<VolumeId>, OrderRefused> {
+        let EntryTerms { cell, names, program, signer, rule } = terms;
+        check_count(names)?;
         if signer.serial < self.floors.signer {
             return Err(OrderRefused::SignerRetired);
         }
-        let tag = self.tag_of(entry.cell).ok_or(OrderRefused::NotItsTag)?;
-        let program = entry.program.as_deref().map(ProgramId::new);
-        let ticket = entry.ticket();
-        let (takes, mut changed) = (self.ticket_to_keep(entry).is_some(), BTreeSet::new());
-        for name in &entry.names {
+        let tag = self.tag_of(cell).ok_or(OrderRefused::NotItsTag)?;
+        let mut changed = BTreeSet::new();
+        for name in names {
             if Tag::ending(name) != Some(tag) && !Bug::EntryIgnoresTheTag.is_planted() {
                 return Err(OrderRefused::NotItsTag);
             }
             let volume = VolumeId::new(self.lineage, name);
-            let holder = |row: &Row| EntryTicket::on(row.binding).filter(|_| self.level >= 6);
-            match self.rows.get(volume).map(|row| (row, holder(row))) {
-                None => _ = changed.insert(volume),
-                // The command's own manifest may have booted by now.
-                Some((row, _)) if takes && !is_unused(row) => {}
-                Some((row, holder))
-                    if is_unused_and_free_for(row, program) && holder.or(ticket) == ticket =>
-                {
-                    changed.extend((takes && holder.is_none()).then_some(volume))
-                }
-                Some(_) => return Err(OrderRefused::NotNew(volume)),
-            }
+            let changes =
+                self.rows.get(volume).map_or(Some(true), |it| self.meet(it, program, rule));
+            changed.extend(changes.ok_or(OrderRefused::NotNew(volume))?.then_some(volume));
         }
         let new = changed.iter().filter(|&&it| self.rows.get(it).is_none()).count() as u64;
         self.share_after(signer, new)?;
@@ -90,8 +158,26 @@ impl State {
         Ok(changed)
     }
 
-    fn ticket_to_keep(&self, entry: &VolumeEntry) -> Option<EntryTicket> {
-        entry.ticket().filter(|_| self.level >= 6 && entry.step() == Some(EntryStep::Take))
+    /// Whether an entry changes a `row` that exists. None if that refuses it.
+    fn meet(&self, row: &Row, program: Option<ProgramId>, rule: TicketRule) -> Option<bool> {
+        let (is_free, holder) =
+            (is_unused_and_free_for(row, program), EntryTicket::on(row.binding));
+        match rule {
+            _ if self.level < 6 => is_free.then_some(false),
+            TicketRule::Begin(ticket) => (is_free && holder.or(ticket) == ticket).then_some(false),
+            // Release 0.6 sends it after its manifests, which may have booted by now.
+            TicketRule::Take(_) if !is_unused(row) => Some(false),
+            TicketRule::Take(ticket) => {
+                (is_free && holder.is_none_or(|it| it == ticket)).then_some(holder.is_none())
+            }
+            TicketRule::Create(ticket) => {
+                let is_its = match holder {
+                    Some(holder) => holder == ticket || Bug::CreationIgnoresTheTicket.is_planted(),
+                    None => Bug::CreationTakesAnUntakenName.is_planted(),
+                };
+                (is_free && is_its).then_some(false)
+            }
+        }
     }
 }
 
@@ -132,16 +218,18 @@ impl StateMachine {
         self.awaits_entry(volume) && !is_benchmarks()
     }
 
-    pub(super) fn enter(&mut self, signed: &SignedEntry) -> Outcome {
-        let (changed, signer) = (self.state.plan_entry(signed)?, signed.delegation());
-        let program = signed.unverified().program.as_deref().map(ProgramId::new);
+    pub(super) fn enter(&mut self, terms: EntryTerms) -> Outcome {
+        let (changed, EntryTerms { program, signer, rule, .. }) =
+            (self.state.plan_entry(terms)?, terms);
         let new =
             Vec::from_iter(changed.iter().copied().filter(|&it| self.state.rows.get(it).is_none()));
         self.within_share(signer, new.clone(), |this| {
             new.iter().for_each(|&volume| this.create(volume, program));
             Ok(())
         })?;
-        if let Some(ticket) = self.state.ticket_to_keep(signed.unverified()) {
+        if let TicketRule::Take(ticket) | TicketRule::Create(ticket) = rule
+            && self.state.level >= 6
+        {
             for volume in changed {
                 let row = self.row(volume);
                 self.set(volume, Row::new(row.volume_state, ticket.put_on(row.binding)));

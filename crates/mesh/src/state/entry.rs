@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tallyguard_protocol::activation::SignedActivation;
 use tallyguard_protocol::cell::CellCertificate;
-use tallyguard_protocol::naming::SignedEntry;
+use tallyguard_protocol::naming::{SignedCreation, SignedEntry};
 use tallyguard_protocol::order::SignedOrder;
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::transfer::Import;
@@ -40,6 +40,8 @@ pub(crate) enum Body {
     StampEvents(tallyguard_protocol::event::UnixTime),
     /// The leader has checked its signatures, and that it names this identity.
     Enter(Arc<SignedEntry>),
+    /// The same goes for this.
+    Create(Arc<SignedCreation>),
 }
 
 impl Entry {

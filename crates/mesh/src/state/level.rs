@@ -7,6 +7,7 @@
 
 use super::{Body, Entry};
 use tallyguard_protocol::admin::AdminRequest;
+use tallyguard_protocol::naming::CREATIONS_FROM_LEVEL;
 use tallyguard_protocol::order::Action;
 
 /// The highest level that this release reads.
@@ -25,6 +26,7 @@ impl Body {
             Self::Order(vetted) => level_of(&vetted.signed.unverified().action),
             Self::StampEvents(_) => 3,
             Self::Enter(_) => 5,
+            Self::Create(_) => CREATIONS_FROM_LEVEL,
             Self::RaiseLevel(level) => *level,
         }
     }
@@ -35,6 +37,7 @@ pub(crate) fn level_of_request(request: &AdminRequest) -> u8 {
     let order = match request {
         AdminRequest::Order(order) => Some(&**order),
         AdminRequest::Enter(_) => return 5,
+        AdminRequest::Create(_) => return CREATIONS_FROM_LEVEL,
         AdminRequest::Import(batch) => {
             batch.statement.unverified().order.as_ref().map(|it| &it.signed)
         }

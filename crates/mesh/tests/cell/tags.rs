@@ -8,7 +8,9 @@ use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::frame::Answer;
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::limits::{Limits, OrderKind};
-use tallyguard_protocol::naming::{Naming, Tag, VolumeEntry};
+use tallyguard_protocol::naming::{
+    EntryStep, EntryTicket, Naming, Tag, VolumeCreation, VolumeEntry,
+};
 use tallyguard_protocol::order::{Action, OrderRefused};
 use tallyguard_protocol::record::{Command, Record};
 use tallyguard_protocol::wire;
@@ -40,6 +42,60 @@ fn entry(cell: &Cell, program: &str, names: &[&str]) -> AdminRequest {
 
 fn enter(cell: &mut Cell, names: &[&str]) -> Result<(), OrderRefused> {
     cell.decide(entry(cell, "test", names))
+}
+
+fn creation(cell: &Cell, request: &str, names: &[&str]) -> AdminRequest {
+    let (names, program) = (names.iter().map(|&it| it.into()).collect(), Some("test".into()));
+    let (id, ticket) = (cell.charter().id(), EntryTicket::of_request(request));
+    let creation = VolumeCreation { cell: id, names, program, ticket, nonce: Hash::random() };
+    AdminRequest::Create(Box::new(cell.keys.signer.sign(creation)))
+}
+
+fn create(cell: &mut Cell, request: &str, names: &[&str]) -> Result<(), OrderRefused> {
+    cell.decide(creation(cell, request, names))
+}
+
+fn step(cell: &mut Cell, step: EntryStep, request: &str, name: &str) -> Result<(), OrderRefused> {
+    let (names, nonce) = (vec![name.into()], EntryTicket::of_request(request).nonce(step));
+    let entry =
+        VolumeEntry { cell: cell.charter().id(), names, program: Some("test".into()), nonce };
+    cell.decide(AdminRequest::Enter(Box::new(cell.keys.signer.sign(entry))))
+}
+
+#[test]
+fn a_creation_takes_only_names_with_no_record_or_an_unused_one_of_its_own_request() {
+    let ((mut cell, tag), elsewhere) = (tagged_cell(), Cell::found(3, 1));
+    let names = ["a", "b", "c", "d", "e", "f", "g", "h"].map(|stem| tag.name(stem));
+    let [own, used, moved, retired, anothers, entered, begun, taken] = &names;
+    create(&mut cell, "1", &[own, used, moved, retired]).unwrap();
+    create(&mut cell, "2", &[anothers]).unwrap();
+    enter(&mut cell, &[entered]).unwrap();
+    step(&mut cell, EntryStep::Begin, "1", begun).unwrap();
+    step(&mut cell, EntryStep::Take, "1", taken).unwrap();
+    cell.written_volume(used);
+    cell.order(move_to(elsewhere.charter(), named(&cell, &[moved]))).unwrap();
+    cell.order(Action::DestroyNamed(named(&cell, &[retired]))).unwrap();
+    for name in [used, moved, retired, anothers, entered, begun] {
+        let refusal = OrderRefused::NotNew(cell.caller(name).volume);
+        assert_eq!(create(&mut cell, "1", &[&tag.name("fresh"), name]), Err(refusal));
+    }
+    assert_eq!(create(&mut cell, "1", &["plain"]), Err(OrderRefused::NotItsTag));
+    assert_eq!(create(&mut cell, "1", &[own, taken]), Ok(()));
+    assert_eq!(cell.view().volumes, 8);
+    // Nor does any entry of an earlier release get a created name.
+    assert!(enter(&mut cell, &[own]).is_err());
+    for kind in [EntryStep::Begin, EntryStep::Take] {
+        assert!(step(&mut cell, kind, "2", own).is_err());
+    }
+}
+
+#[test]
+fn a_cell_of_level_6_takes_no_creation() {
+    let mut cell = Cell::found_at(6, 3, 0);
+    cell.order(Action::Restrict).unwrap();
+    let name = tag(&mut cell).unwrap().name("a");
+    let reply = cell.admin(cell.leader().unwrap(), creation(&cell, "1", &[&name]));
+    assert!(matches!(reply, AdminReply::Refused(_)) && cell.view().volumes == 0);
 }
 
 #[test]
@@ -142,8 +198,10 @@ fn an_entry_passes_the_checks_of_an_order_and_is_counted_for_its_key() {
     let orders = [OrderKind::SetProgram].into();
     let limits = Limits { volume_prefixes: ["a-".into()].into(), orders, ..<_>::default() };
     cell.keys.signer = cell.keys.bound_signer(3, Some(limits));
-    let foreign = entry(&cell, "test", &[&tag.name("b-1")]);
-    assert!(matches!(cell.admin(cell.leader().unwrap(), foreign), AdminReply::Refused(_)));
+    let name = tag.name("b-1");
+    for foreign in [entry(&cell, "test", &[&name]), creation(&cell, "1", &[&name])] {
+        assert!(matches!(cell.admin(cell.leader().unwrap(), foreign), AdminReply::Refused(_)));
+    }
     for number in 0..16 {
         let refusal = enter(&mut cell, &[&tag.name(&format!("a-{number}"))]).err();
         assert_eq!(refusal, (number >= 14).then_some(OrderRefused::ShareOfRecordsUsed));
@@ -156,8 +214,12 @@ fn an_entry_passes_the_checks_of_an_order_and_is_counted_for_its_key() {
 #[test]
 fn an_entry_reaches_the_leader_through_a_follower() {
     let (mut cell, tag) = tagged_cell();
-    let reply = cell.admin(cell.followers()[0], entry(&cell, "test", &[&tag.name("a")]));
-    assert!(matches!(reply, AdminReply::Receipt(_)) && cell.view().volumes == 1);
+    let requests =
+        [entry(&cell, "test", &[&tag.name("a")]), creation(&cell, "1", &[&tag.name("b")])];
+    for request in requests {
+        assert!(matches!(cell.admin(cell.followers()[0], request), AdminReply::Receipt(_)));
+    }
+    assert_eq!(cell.view().volumes, 2);
 }
 
 #[test]

@@ -1,19 +1,15 @@
 //! Names that read the same and have other bytes.
 //!
 //! Cells compare bytes, and a volume's id is a hash of them, so no stored name is ever rewritten.
-//! Instead the tools give no name a twin. Cells and machines need none of this: their names are ASCII.
+//! Instead every new name is ASCII, and must not look like one that an earlier release took.
 
 use crate::invalid;
 use anyhow::Result;
 use std::collections::{BTreeSet, HashMap};
-use std::sync::LazyLock;
+use std::sync::{LazyLock, OnceLock};
 use tallyguard_protocol::naming::Tag;
-use unicode_normalization::{UnicodeNormalization, is_nfc};
-use unicode_security::{MixedScript, skeleton};
-
-/// These show as nothing, though Unicode does not call them ignorable.
-const BLANKS: [char; 7] =
-    ['\u{2028}', '\u{2029}', '\u{2800}', '\u{fff9}', '\u{fffa}', '\u{fffb}', '\u{fffc}'];
+use unicode_normalization::UnicodeNormalization;
+use unicode_security::skeleton;
 
 /// For Greek and for Cyrillic, the letter that looks like each ASCII one, and has its case.
 static LIKE_LETTERS: LazyLock<[HashMap<char, char>; 2]> = LazyLock::new(|| {
@@ -34,12 +30,6 @@ fn looks(name: &str) -> String {
     skeleton(&String::from_iter(name.nfkc())).collect()
 }
 
-/// `l` and `1` have the same looks, but names that differ only in ASCII are meant to differ.
-fn differ_beyond_ascii(one: &str, other: &str) -> bool {
-    let beyond = |letter: &char| !letter.is_ascii();
-    one.chars().filter(beyond).ne(other.chars().filter(beyond))
-}
-
 /// Shows the bytes that make the difference.
 fn spelled_out(name: &str) -> String {
     format!("\"{}\"", name.escape_default())
@@ -50,12 +40,10 @@ fn stem_and_tag(name: &str) -> (&str, &str) {
     name.split_at(name.rfind('@').filter(|_| Tag::ending(name).is_some()).unwrap_or(name.len()))
 }
 
-/// The spellings under which `name` is likeliest to be in use: its other standard form, in ASCII, and
-/// with one word or all in Greek or Cyrillic.
+/// The spellings under which the ASCII `name` is likeliest to be in use: with one word or all in Greek
+/// or Cyrillic. A cell has only hashes, so it cannot be searched by looks.
 pub(crate) fn likely_twins(name: &str) -> Vec<String> {
-    let in_ascii = |it: char| if it.is_ascii() { it.into() } else { looks(&it.to_string()) };
-    let plain = Some(String::from_iter(name.chars().map(in_ascii))).filter(|it| it.is_ascii());
-    let mut twins = BTreeSet::from_iter(plain.into_iter().chain([name.nfd().collect()]));
+    let mut twins = BTreeSet::new();
     let (stem, tag) = stem_and_tag(name);
     let words = Vec::from_iter(stem.split_inclusive(|it: char| !it.is_alphanumeric()));
     for script in &*LIKE_LETTERS {
@@ -88,77 +76,43 @@ pub(crate) fn twin_error(kind: &str, new: &str, known: &str) -> anyhow::Error {
     )
 }
 
-/// What makes `name` look like a plainer one, whether or not that is in use.
-fn disguise(name: &str) -> Option<&'static str> {
+/// Refuses a name for a new volume, program, prefix or zone that is not printable ASCII, or has a space
+/// at one end. `if_in_use` says what to do if it is not new after all.
+pub(crate) fn check_is_ascii(kind: &str, name: &str, if_in_use: &str) -> Result<()> {
     let (stem, _) = stem_and_tag(name);
-    let beyond_ascii =
-        |text: &str| Vec::from_iter(text.matches(|it: char| !it.is_ascii()).map(String::from));
-    let mixes_scripts = |word: &str| {
-        beyond_ascii(word).iter().any(|it| looks(it).is_ascii()) && !word.is_single_script()
-    };
-    if stem.contains(|it: char| it.is_control() || BLANKS.contains(&it))
-        || beyond_ascii(stem).iter().any(|it| looks(it).is_empty())
-    {
-        Some("a character that does not show")
-    } else if stem.trim() != stem {
-        Some("a space at one end")
-    } else if beyond_ascii(stem).iter().any(|it| it.nfkc().all(|it| it.is_ascii())) {
-        Some("another form of an ASCII character")
-    } else if stem.split(|it: char| !it.is_lowercase() && !it.is_uppercase()).any(mixes_scripts) {
-        Some("a word with a like letter of another script")
-    } else {
-        None
+    if stem.bytes().all(|it| matches!(it, b' '..=b'~')) && stem.trim() == stem {
+        return Ok(());
     }
+    Err(invalid!(
+        "the {kind} {} is not known here, and a new name must be printable ASCII with no space at \
+         either end, so that none looks like another. If it is in use, {if_in_use}",
+        spelled_out(name)
+    ))
 }
 
-/// Names that are about to be used for the first time.
+/// Names that are about to be used for the first time, and are ASCII.
 pub(crate) struct NewNames<'a> {
     kind: &'static str,
     names: Vec<&'a str>,
-    are_ascii: bool,
-    by_looks: std::sync::OnceLock<HashMap<String, Vec<&'a str>>>,
+    by_looks: OnceLock<HashMap<String, &'a str>>,
 }
 
 impl<'a> NewNames<'a> {
-    /// Fails if one is not in Unicode's composed form, is disguised, or is another's twin. The first two
-    /// need no list of names, so they hold between copies of the mesh directory too.
+    /// It needs no list of names, so it holds between copies of the mesh directory too.
     pub fn check(kind: &'static str, names: impl IntoIterator<Item = &'a str>) -> Result<Self> {
         let names = Vec::from_iter(names);
-        if let Some(name) = names.iter().find(|name| !is_nfc(name)) {
-            return Err(invalid!(
-                "the {kind} {} is not known here, and a new name must be in Unicode's composed form \
-                 (NFC), which is {}. If it is in use with the first spelling, that must stay, so \
-                 merge in the mesh directory that knows it, or sign it with its --cell",
-                spelled_out(name),
-                spelled_out(&String::from_iter(name.nfc()))
-            ));
-        }
-        if let Some((name, fault)) = names.iter().find_map(|name| Some((name, disguise(name)?))) {
-            return Err(invalid!(
-                "the {kind} {} is not known here, and looks like another, since it has {fault}. If it \
-                 is in use with that spelling, merge in the mesh directory that knows it, or sign it \
-                 with its --cell",
-                spelled_out(name)
-            ));
-        }
-        let are_ascii = names.iter().all(|name| name.is_ascii());
-        let new = Self { kind, names, are_ascii, by_looks: Default::default() };
-        new.names.iter().try_for_each(|name| new.check_against(name))?;
-        Ok(new)
+        let advice = "merge in the mesh directory that knows it, or sign its volume with --cell";
+        names.iter().try_for_each(|name| check_is_ascii(kind, name, advice))?;
+        Ok(Self { kind, names, by_looks: OnceLock::new() })
     }
 
-    /// Fails if one of them reads like `known`.
+    /// Fails if one of them reads like `known`. `l` and `1` do, but ASCII names are meant to differ.
     pub fn check_against(&self, known: &str) -> Result<()> {
-        if self.are_ascii && known.is_ascii() {
+        if known.is_ascii() {
             return Ok(());
         }
-        let by_looks = self.by_looks.get_or_init(|| {
-            let mut by_looks = HashMap::<_, Vec<_>>::new();
-            self.names.iter().for_each(|&name| by_looks.entry(looks(name)).or_default().push(name));
-            by_looks
-        });
-        let mut alike = by_looks.get(&looks(known)).into_iter().flatten();
-        match alike.find(|new| differ_beyond_ascii(new, known)) {
+        let by_looks = || self.names.iter().map(|&name| (looks(name), name)).collect();
+        match self.by_looks.get_or_init(by_looks).get(&looks(known)) {
             Some(new) => Err(twin_error(self.kind, new, known)),
             None => Ok(()),
         }
@@ -217,30 +171,26 @@ mod tests {
                     "{new:?}"
                 );
             }
-            assert!(NewNames::check("volume", [one, other]).is_err(), "{other:?}");
         }
     }
 
     #[test]
     fn names_that_are_meant_to_differ_pass() {
-        let names = [
-            "user-1",
-            "user-l",
-            "User-1",
-            "m\u{fc}ller-1",
-            "m\u{fc}ller-l",
-            "muller-1",
-            "two words",
-            "I\u{15f}\u{131}k",
-            "user\u{30ce}\u{30fc}\u{30c8}",
-            "db-\u{440}\u{435}\u{441}\u{443}\u{440}\u{441}",
-            "\u{6771}",
-            "\u{897f}",
-        ];
+        let names = ["user-1", "user-l", "User-1", "muller-1", "two words"];
         let new = NewNames::check("volume", names).unwrap();
-        names.into_iter().for_each(|name| new.check_against(name).unwrap());
+        let older = ["m\u{fc}ller-1", "db-\u{440}\u{435}\u{441}", "\u{6771}"];
+        names.into_iter().chain(older).for_each(|name| new.check_against(name).unwrap());
         let zones = ["a", "a2", "b", "\u{6771}", "\u{897f}"];
         zones.into_iter().for_each(|zone| check_zone(zone, zones.into_iter()).unwrap());
+    }
+
+    #[test]
+    fn a_new_name_is_printable_ascii_with_no_space_at_an_end() {
+        for stem in ["m\u{fc}ller", "\u{6771}", "a\tb", "a\u{7f}", " a", "a "] {
+            for name in [stem.into(), format!("{stem}@0123456789abcdef")] {
+                assert!(NewNames::check("volume", [&*name]).is_err(), "{name:?}");
+            }
+        }
     }
 
     #[test]

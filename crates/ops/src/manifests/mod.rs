@@ -6,6 +6,7 @@ mod named_cell;
 mod new_names;
 pub mod node_image;
 mod pins;
+mod requests;
 
 use crate::cell::Cell;
 use crate::error::unreadable;
@@ -13,16 +14,16 @@ use crate::files::document::{Document, create_dir, exists, sync_dir};
 use crate::files::image::check_executable;
 use crate::files::keys::{check_may_sign, check_name, version_to_hold};
 use crate::files::{many_files, measuring};
+use crate::records::main_key;
 use crate::records::register::{Home, Register, RegisterEntry};
-use crate::records::{entering, main_key};
 use crate::volumes::{find_missed_moves, old_cells};
 use crate::waiting::on_all_cores;
 use crate::{MeshDir, invalid};
 use anyhow::{Context, Result};
-use new_names::{BegunNames, Birthplaces};
+use new_names::Birthplaces;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use pins::Pins;
-use std::collections::BTreeSet;
+use requests::HeldNames;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -80,11 +81,21 @@ impl Release {
     }
 }
 
+/// Which of a command's volumes are new. An old register would make a used name look just the same.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Newness<'a> {
+    /// Only a lone cell's can be, and nothing shows that they are.
+    Unstated,
+    /// Each is, and no other command may have it. Commands with one request id count as the same.
+    All { request: Option<&'a str> },
+    /// Those that the register lacks, which commands may share.
+    Unlisted,
+}
+
 /// What the register cannot say about the volumes.
 #[derive(Debug, Clone, Copy)]
 pub struct Hints<'a> {
-    /// The operator says that unlisted names are new. An old register would look just the same.
-    pub new: bool,
+    pub newness: Newness<'a>,
     /// A `dev` mesh creates plain names here, or else spreads them over its cells.
     pub cell: Option<&'a str>,
     /// The operator says that every volume is in `cell`, or was or is to be created there.
@@ -103,9 +114,9 @@ pub struct Hints<'a> {
 
 impl Hints<'_> {
     /// For a mesh with one directory, whose register has every name.
-    pub fn all_new(timeout: Duration) -> Self {
+    pub fn creating_unlisted(timeout: Duration) -> Self {
         Self {
-            new: true,
+            newness: Newness::Unlisted,
             cell: None,
             cell_is_binding: false,
             signing_key: None,
@@ -159,7 +170,7 @@ pub fn sign_node(
 }
 
 /// Signs `release` for each volume, pinning the current identity of the cell that keeps it.
-/// New names are taken only once `keep` has the manifests, so a command that is cut off leaves them new.
+/// It signs nothing unless it has won every new name, and can be run again until `keep` has succeeded.
 pub fn sign_programs(
     mesh: &MeshDir,
     signer: &Signer,
@@ -175,12 +186,12 @@ pub fn sign_programs(
     }
     let named = hints.cell.map(|name| mesh.cell(Some(name))).transpose()?;
     check_size(mesh, signer, release, volumes)?;
-    Register::read(&mesh.path)?.check_spelling_of_program(&release.program)?;
     old_cells::check_take_entered_only(mesh, hints.timeout)?;
-    let vouched = named.as_ref().filter(|_| hints.cell_is_binding && !hints.new);
+    let takes_up = hints.cell_is_binding && hints.newness == Newness::Unstated;
+    let vouched = named.as_ref().filter(|_| takes_up);
     find_missed_moves(mesh, volumes, vouched, hints.timeout)?;
     let mut pins = Pins::new(mesh, signer, release, hints)?;
-    if hints.cell_is_binding && !hints.new {
+    if takes_up {
         let (cell, program) = (mesh.cell(hints.cell)?, claimant(release, hints));
         named_cell::check_has_them(mesh, &cell, volumes)?;
         named_cell::adopt(mesh, &cell, (volumes, program), hints.timeout)?;
@@ -190,24 +201,31 @@ pub fn sign_programs(
     }
     let mut register = Register::read(&mesh.path)?;
     let unlisted = register.unlisted(volumes)?;
+    check_spelling_of_program(&mut register, release, volumes)?;
     register.check_spelling_of_volumes(&unlisted)?;
-    let birthplaces = Birthplaces::of(mesh, &unlisted, hints)?;
+    let new = match hints.newness {
+        Newness::All { .. } => volumes.iter().collect(),
+        _ => unlisted.clone(),
+    };
+    let birthplaces = Birthplaces::of(mesh, &new, hints)?;
     pins.check_are_latest(&mut register, volumes, &birthplaces)?;
     if let Some(signing_key) = hints.signing_key {
-        birthplaces.check_plain_names(mesh, signing_key, &unlisted, hints)?;
+        birthplaces.check_plain_names(mesh, signing_key, (&new, &unlisted), hints)?;
     }
-    if hints.new {
-        new_names::check_can_boot(mesh, volumes, hints.timeout)?;
-    }
-    if claims(release, hints) {
-        let unassigned = without_program(&mut register, release, volumes, hints)?;
-        first_program::assign(mesh, signer, (&unassigned, &release.program), hints.timeout)?;
-    }
-    let list = BTreeSet::from_iter(volumes);
-    let enter =
-        || birthplaces.enter(mesh, signer, (&list, claimant(release, hints)), hints.timeout);
-    let entries = hints.new.then(enter).transpose()?;
-    let homes = enter_in_register(mesh, signer, release, volumes, &birthplaces, hints)?;
+    birthplaces.check_tagged_names(&unlisted, hints.timeout)?;
+    let owner = HeldNames::begin(mesh, volumes, &unlisted, hints)?;
+    let mut settle = || {
+        birthplaces.win(mesh, signer, (&owner, claimant(release, hints)), hints.timeout)?;
+        if claims(release, hints) {
+            let unassigned = without_program(&mut register, release, volumes, hints)?;
+            first_program::assign(mesh, signer, (&unassigned, &release.program), hints.timeout)?;
+        }
+        enter_in_register(mesh, signer, release, volumes, (&birthplaces, &owner), hints)
+    };
+    let homes = match settle() {
+        Ok(homes) => homes,
+        Err(why) => return Err(owner.fail(why)),
+    };
     let pins = pins.of(&homes)?;
     let placed: Vec<_> = volumes.iter().zip(&homes).collect();
     let signed = on_all_cores(&placed, |&(volume, home)| {
@@ -215,9 +233,21 @@ pub fn sign_programs(
         signer.sign(release.manifest(volume, born_in, cell))
     });
     keep(&signed)?;
-    entries.map(BegunNames::take).transpose()?;
-    mesh.cells().iter().try_for_each(|cell| entering::end(cell, &list))?;
-    Ok(signed)
+    owner.end().map(|()| signed)
+}
+
+/// Release 0.1 recorded no programs, so one of its volumes may well have a program beyond ASCII.
+fn check_spelling_of_program(
+    register: &mut Register,
+    release: &Release,
+    volumes: &[String],
+) -> Result<()> {
+    for volume in volumes.iter().filter(|_| !release.program.is_ascii()) {
+        if register.get(volume)?.is_some_and(|entry| entry.program.is_none()) {
+            return Ok(());
+        }
+    }
+    register.check_spelling_of_program(&release.program)
 }
 
 /// Refuses a release whose manifest, for any of these volumes, could never boot.
@@ -246,12 +276,12 @@ fn enter_in_register(
     signer: &Signer,
     release: &Release,
     volumes: &[String],
-    birthplaces: &Birthplaces,
+    (birthplaces, owner): (&Birthplaces, &HeldNames),
     hints: Hints,
 ) -> Result<Vec<Home>> {
     let enter = |register: &mut Register, volume: &String| {
         let mut entry = match register.get(volume)? {
-            Some(entry) => entry,
+            Some(entry) => owner.check_owns(volume, &entry).map(|()| entry)?,
             None => match &birthplaces.for_name(volume)[..] {
                 [] => return Err(new_names::not_listed(volume)),
                 cells => RegisterEntry {
@@ -267,6 +297,7 @@ fn enter_in_register(
             entry.security_version = entry.security_version.max(release.security_version);
             entry.signer_serial = entry.signer_serial.max(signer.delegation.unverified().serial);
         }
+        entry.request = entry.request.or(owner.request);
         let home = entry.home;
         register.set(volume, entry).map(|()| home)
     };

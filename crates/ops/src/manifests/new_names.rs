@@ -1,26 +1,25 @@
 //! Where the names that the register lacks are created, and whether they are really new. In an old
 //! register a used name looks just the same, and a second birthplace would make it a second volume.
 
-use crate::asking::leader::Leader;
 use crate::asking::{gaps, latest};
 use crate::cell::Cell;
 use crate::files::key_memory;
 use crate::files::spelling::{self, NewNames};
-use crate::manifests::Hints;
+use crate::manifests::requests::HeldNames;
+use crate::manifests::{Hints, Newness};
 use crate::records::enrolment;
-use crate::records::entering::{self, EntryNote};
-use crate::records::register::{REGISTER, Register};
+use crate::records::register::REGISTER;
 use crate::volumes::births::{self, NotNew};
 use crate::volumes::full_names;
 use crate::waiting::in_parallel;
-use crate::{MeshDir, Unavailable, invalid};
-use anyhow::{Context, Result};
-use std::collections::{BTreeMap, BTreeSet};
+use crate::{MeshDir, Unavailable, invalid, unavailable};
+use anyhow::Result;
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::ids::Lineage;
-use tallyguard_protocol::naming::{EntryStep, TICKETS_FROM_LEVEL, Tag};
+use tallyguard_protocol::naming::Tag;
 use tallyguard_protocol::order::MovingVolume;
 use tallyguard_serve::logging::say;
 
@@ -35,21 +34,22 @@ pub(super) struct Birthplaces {
 }
 
 impl Birthplaces {
-    pub fn of(mesh: &MeshDir, unlisted: &[&String], hints: Hints) -> Result<Self> {
+    pub fn of(mesh: &MeshDir, new: &[&String], hints: Hints) -> Result<Self> {
         let (mut found, mut by_tag) = (Self::default(), BTreeMap::<_, Vec<String>>::new());
-        for &name in unlisted {
+        for &name in new {
             by_tag.entry(Tag::ending(name)).or_default().push(name.clone());
         }
+        let are_new = hints.newness != Newness::Unstated;
         for (tag, names) in by_tag {
             let name = &names[0];
             match tag {
                 // With one cell, a name has one possible birthplace, whatever the register has lost.
-                None if (hints.new || mesh.config.cells.len() == 1) && !gaps::needs_tags(mesh)? => {
+                None if (are_new || mesh.config.cells.len() == 1) && !gaps::needs_tags(mesh)? => {
                     for cell in cells_in_use(mesh, hints.cell)? {
                         found.open.insert(cell.charter()?.body.rules.lineage(), cell);
                     }
                 }
-                _ if !hints.new => return Err(not_listed(name)),
+                _ if !are_new => return Err(not_listed(name)),
                 None => return Err(needs_a_tag(name)),
                 Some(tag) => {
                     let cell = match full_names::cell_with(mesh, (name, tag), hints.timeout) {
@@ -79,7 +79,7 @@ impl Birthplaces {
         self.tagged.values().map(|&(_, lineage, _)| lineage).chain(self.open.keys().copied())
     }
 
-    /// Those that may have one of the unlisted names.
+    /// Those that may have one of the new names.
     pub fn for_name(&self, name: &str) -> Vec<Lineage> {
         match Tag::ending(name) {
             Some(tag) => {
@@ -89,28 +89,31 @@ impl Birthplaces {
         }
     }
 
-    /// Gives the tagged names their records, unless one is in use. That goes for those of the whole
-    /// `list` too that an earlier command here has registered, and not taken.
-    pub fn enter<'a>(
+    /// Has each tagged name's cell give it to its `owner`, unless it is another command's.
+    pub fn win(
         &self,
-        mesh: &'a MeshDir,
-        signer: &'a Signer,
-        (list, program): (&BTreeSet<&String>, Option<&'a str>),
+        mesh: &MeshDir,
+        signer: &Signer,
+        (owner, program): (&HeldNames, Option<&str>),
         timeout: Duration,
-    ) -> Result<BegunNames<'a>> {
-        let unlisted = BTreeSet::from_iter(self.tagged.values().flat_map(|(_, _, names)| names));
-        let last = unlisted.last().copied();
-        let begin = |cell: Cell| {
-            let here = self.tagged.values().find(|(it, ..)| it.name == cell.name);
-            let new = here.map_or(&[][..], |(_, _, names)| names);
-            if !new.is_empty() {
-                check_have_no_twin(&cell, &Vec::from_iter(new), timeout)?;
-            }
-            Ok((entering::begin(&cell, list, new, last)?, cell))
+    ) -> Result<()> {
+        let create = |(cell, _, names): &(Cell, Lineage, Vec<String>)| {
+            let names = Vec::from_iter(names.iter().filter_map(|name| owner.new_name(name)));
+            births::create(mesh, signer, cell, (&names, program), timeout)
         };
-        let notes = in_parallel(mesh.cells(), begin).into_iter().collect::<Result<_>>()?;
-        let entries = BegunNames { mesh, signer, program, timeout, notes };
-        entries.send(EntryStep::Begin, |_| true).map(|()| entries)
+        let failures =
+            in_parallel(self.tagged.values(), create).into_iter().filter_map(Result::err);
+        // One cell's silence must not hide another's refusal.
+        failures.min_by_key(|why| why.is::<Unavailable>()).map_or(Ok(()), Err)
+    }
+
+    /// Refuses an `unlisted` tagged name if its cell has a likely twin.
+    pub fn check_tagged_names(&self, unlisted: &[&String], timeout: Duration) -> Result<()> {
+        let check = |(&tag, (cell, ..)): (&Tag, &(Cell, _, _))| {
+            let its = unlisted.iter().copied().filter(|name| Tag::ending(name) == Some(tag));
+            check_have_no_twin(cell, &Vec::from_iter(its), timeout)
+        };
+        in_parallel(&self.tagged, check).into_iter().collect()
     }
 
     /// Refuses plain names if the signing key or the cell knows of a further cell, or if the cell
@@ -119,73 +122,20 @@ impl Birthplaces {
         &self,
         mesh: &MeshDir,
         signing_key: &Path,
-        unlisted: &[&String],
+        (new, unlisted): (&[&String], &[&String]),
         hints: Hints,
     ) -> Result<()> {
         if self.open.is_empty() {
             return Ok(());
         }
         gaps::check_lacks_no_cell(mesh, hints.timeout)?;
-        if !hints.new {
+        if hints.newness == Newness::Unstated {
             let lineages = gaps::founded_lineages(mesh)?;
             for &other in key_memory::lineages(signing_key)?.difference(&lineages) {
                 gaps::check_is_gone(mesh, "this signing key", other)?;
             }
         }
-        self.open.values().try_for_each(|cell| check_are_unused(cell, unlisted, hints))
-    }
-}
-
-/// Names that have their records, and that another mesh directory may still call new.
-pub(super) struct BegunNames<'a> {
-    mesh: &'a MeshDir,
-    signer: &'a Signer,
-    program: Option<&'a str>,
-    timeout: Duration,
-    notes: Vec<(Vec<EntryNote>, Cell)>,
-}
-
-impl BegunNames<'_> {
-    /// Fails if another directory was first. A silent cell may have carried it out, and a retry elsewhere
-    /// would then be refused, so silence is no failure.
-    pub fn take(self) -> Result<()> {
-        let send = |is_own| self.send(EntryStep::Take, |note| note.is_own == is_own);
-        match send(false).and_then(|()| send(true)) {
-            Err(why) if why.is::<Unavailable>() => {
-                say(format_args!(
-                    "warning: the volumes exist, but until they boot, their names may pass for new \
-                     in another mesh directory: {}",
-                    why.root_cause()
-                ));
-                Ok(())
-            }
-            taken => taken.context("launch none of the manifests that this command has written"),
-        }
-    }
-
-    fn send(&self, step: EntryStep, is_due: impl Fn(&EntryNote) -> bool + Sync) -> Result<()> {
-        let send = |(notes, cell): &(Vec<EntryNote>, Cell)| {
-            notes.iter().filter(|note| is_due(note)).try_for_each(|note| {
-                let (names, nonce) = ((&note.names[..], self.program), || note.ticket.nonce(step));
-                // Such a cell has only seen one of the manifests boot.
-                let keeps_no_ticket = || {
-                    let review =
-                        Leader::of(cell.clone(), self.timeout).and_then(|mut it| it.review());
-                    review.is_ok_and(|it| it.view.level < TICKETS_FROM_LEVEL)
-                };
-                match births::enter(self.mesh, self.signer, cell, names, nonce, self.timeout) {
-                    Err(why)
-                        if why.is::<NotNew>() && step == EntryStep::Take && keeps_no_ticket() =>
-                    {
-                        Ok(())
-                    }
-                    sent => sent,
-                }
-            })
-        };
-        let failures = in_parallel(&self.notes, send).into_iter().filter_map(Result::err);
-        // One cell's silence must not hide another's refusal.
-        failures.min_by_key(|why| why.is::<Unavailable>()).map_or(Ok(()), Err)
+        self.open.values().try_for_each(|cell| check_are_unused(cell, (new, unlisted), hints))
     }
 }
 
@@ -206,17 +156,29 @@ fn check_have_no_twin(cell: &Cell, names: &[&String], timeout: Duration) -> Resu
     Ok(())
 }
 
-/// It passes if `cell` is down, since a mesh of one cell signs with no network.
-fn check_are_unused(cell: &Cell, names: &[&String], hints: Hints) -> Result<()> {
-    if names.iter().all(|name| spelling::likely_twins(name).is_empty()) && !hints.new {
+/// Unless they are said to be new, it passes if `cell` is down: a mesh of one cell signs with no network.
+fn check_are_unused(
+    cell: &Cell,
+    (names, unlisted): (&[&String], &[&String]),
+    hints: Hints,
+) -> Result<()> {
+    let are_new = hints.newness != Newness::Unstated;
+    if !are_new && unlisted.iter().all(|name| spelling::likely_twins(name).is_empty()) {
         return Ok(());
     }
     let Some(review) = gaps::review_unless_down(cell, hints.timeout)? else {
+        if are_new {
+            return Err(unavailable!(
+                "cell {} does not answer, so the names may be in use, and nothing was signed. A mesh \
+                 of one cell also signs without --new, which does not check that",
+                cell.name
+            ));
+        }
         say(format_args!("note: cell {} is down, so the names may be in use", cell.name));
         return Ok(());
     };
-    check_have_no_twin(cell, names, hints.timeout)?;
-    if hints.new
+    check_have_no_twin(cell, unlisted, hints.timeout)?;
+    if are_new
         && let Some(name) =
             with_a_record(cell, names.iter().copied(), hints.timeout)?.into_iter().next()
     {
@@ -234,33 +196,6 @@ fn with_a_record<'a>(
     let volumes = Vec::from_iter(names.map(|name| MovingVolume { born_in, name: name.clone() }));
     let recorded = births::records(cell, &volumes, timeout)?;
     Ok(volumes.into_iter().filter(|it| recorded.contains(&it.id())).map(|it| it.name).collect())
-}
-
-/// Refuses to call a registered plain name new if its cell has no record of it, and will make none.
-pub(super) fn check_can_boot(mesh: &MeshDir, names: &[String], timeout: Duration) -> Result<()> {
-    let (mut register, mut plain) = (Register::read(&mesh.path)?, BTreeMap::<_, Vec<_>>::new());
-    for name in names.iter().filter(|name| Tag::ending(name).is_none()) {
-        if let Some(home) =
-            register.get(name)?.map(|it| it.home).filter(|it| it.kept_by == it.born_in)
-        {
-            plain
-                .entry(home.born_in)
-                .or_default()
-                .push(MovingVolume { born_in: home.born_in, name: name.clone() });
-        }
-    }
-    if plain.is_empty() || !gaps::needs_tags(mesh)? {
-        return Ok(());
-    }
-    for (lineage, volumes) in plain {
-        let cell = mesh.cell_on(lineage.route())?;
-        if gaps::review_unless_down(&cell, timeout)?.is_some_and(|it| it.view.awaits_entries())
-            && let Some(unborn) = births::without_record(&cell, &volumes, timeout)?.first()
-        {
-            return Err(needs_a_tag(&unborn.name));
-        }
-    }
-    Ok(())
 }
 
 fn needs_a_tag(volume: &str) -> anyhow::Error {

@@ -18,7 +18,7 @@ use crate::records::exported::EXPORTED;
 use crate::records::mesh_dir::{AUTHORITY, CELLS, CONFIG, MACHINES, cells_on_file};
 use crate::records::receipts::Receipts;
 use crate::records::register::Register;
-use crate::records::{directory, entering, floor_notes, floor_records, main_key};
+use crate::records::{directory, floor_notes, floor_records, main_key};
 use crate::volumes::redirects;
 use crate::{MeshDir, checkup, invalid};
 use anyhow::Result;
@@ -369,27 +369,11 @@ impl Merge {
         self.take_file(what, &manifest, ours.node_manifest_path())?;
         let what = format!("the note that cell {name} has shrunk");
         self.take_file(what, &theirs.shrunk_path(), ours.shrunk_path())?;
-        if self.is_trusted {
-            self.unfinished_names(ours, theirs)?;
-        }
         if let Some(serial) = main_key::recorded(theirs)?
             && main_key::recorded(ours)? < Some(serial)
         {
             let (cell, what) = (ours.clone(), format!("the main key's serial in cell {name}"));
             self.take_if_trusted(what, move || main_key::raise(&cell, serial));
-        }
-        Ok(())
-    }
-
-    fn unfinished_names(&mut self, ours: &Cell, theirs: &Cell) -> Result<()> {
-        for (note, path) in entering::left_by(theirs, ours)? {
-            let what = format!("an unfinished --new of {} names", note.names.len());
-            self.take(what, move || create_dir(parent(&path)).and_then(|()| note.replace(&path)));
-        }
-        let (cell, ended) = (ours.clone(), entering::ended_by(theirs, ours)?);
-        if !ended.is_empty() {
-            let what = format!("the end of a --new of {} names", ended.len());
-            self.take(what, move || entering::end(&cell, &ended.iter().collect()));
         }
         Ok(())
     }

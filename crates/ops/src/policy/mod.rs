@@ -7,3 +7,4 @@ pub mod order_checks;
 pub(crate) mod pending;
 mod stranded;
 pub mod unfiled;
+pub mod zones;

@@ -1,11 +1,12 @@
 //! What the outsiders say. Each value is a plausible one, or one at some edge.
 
 use super::Scene;
+use tallyguard_protocol::admin::AdminRequest;
 use tallyguard_protocol::cell::{CellCertificate, Seat};
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::frame::Caller;
 use tallyguard_protocol::ids::{Digest, Hash, MachineTag, OwnerId, ProgramId};
-use tallyguard_protocol::naming::{Tag, VolumeEntry};
+use tallyguard_protocol::naming::{EntryTicket, Tag, VolumeCreation, VolumeEntry};
 use tallyguard_protocol::order::{Action, Destination, MovingVolume, Order};
 use tallyguard_protocol::record::{AlarmReason, Command, Record, Sender};
 use tallyguard_protocol::signed::Signed;
@@ -20,10 +21,23 @@ pub(super) fn tagged_name(charter: &Charter) -> String {
 }
 
 impl Scene<'_> {
-    pub(super) fn entry(&mut self) -> VolumeEntry {
+    pub(super) fn entry(&mut self) -> AdminRequest {
         let names = self.some_volumes().into_iter().map(|volume| volume.name).collect();
         let program = self.choices.flip().then(|| self.program());
-        VolumeEntry { cell: self.charter.id(), names, program, nonce: Hash([0; 32]) }
+        let (cell, nonce, signer) = (self.charter.id(), Hash([0; 32]), &self.cell.bed.signer);
+        match self.choices.below(3) {
+            0 => AdminRequest::Enter(Box::new(signer.sign(VolumeEntry {
+                cell,
+                names,
+                program,
+                nonce,
+            }))),
+            request => {
+                let ticket = EntryTicket::of_request(&request.to_string());
+                let creation = VolumeCreation { cell, names, program, ticket, nonce };
+                AdminRequest::Create(Box::new(signer.sign(creation)))
+            }
+        }
     }
 
     pub(super) fn caller(&mut self) -> Caller {

@@ -85,8 +85,8 @@ impl<'a> Scene<'a> {
         match self.choices.below(16) {
             0..=5 => self.run_a_program(),
             6 => {
-                let entry = self.entry();
-                self.cell.ask_all(AdminRequest::Enter(Box::new(self.cell.bed.signer.sign(entry))));
+                let request = self.entry();
+                self.cell.ask_all(request);
             }
             7..=9 => {
                 let batch = self.batch();

@@ -1,14 +1,17 @@
 //! Restricted cells in the chaos, whose hosts replay every entry, and deliver some that must fail.
+//! Rival commands race for some names meanwhile.
 
 use crate::fleet::Program;
 use crate::hard::Hard;
 use crate::keys;
+use crate::mesh::AdminCaller;
 use crate::plan::Plan;
 use crate::rng::{SeededRng, ms};
 use crate::world::{Checked, World};
+use std::collections::{BTreeMap, BTreeSet};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::{Hash, VolumeId};
-use tallyguard_protocol::naming::{Tag, VolumeEntry};
+use tallyguard_protocol::naming::{EntryStep, EntryTicket, Tag, VolumeCreation, VolumeEntry};
 use tallyguard_protocol::order::{Action, MovingVolume, Order};
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::VolumeState;
@@ -16,13 +19,92 @@ use tallyguard_protocol::record::VolumeState;
 const NONCE: Hash = Hash([0; 32]);
 const FORBIDDEN: [&str; 2] = ["plain", "anothers@0123456789abcdef"];
 
+/// A command that calls a name new.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rival {
+    Creates(&'static str),
+    /// As the tools do for a cell of level 6.
+    Takes(&'static str),
+    /// As release 0.5 does.
+    HasNoTicket,
+}
+
+const RIVALS: [Rival; 5] = [
+    Rival::Creates("1"),
+    Rival::Creates("2"),
+    Rival::Takes("3"),
+    Rival::Takes("4"),
+    Rival::HasNoTicket,
+];
+
+/// A request that was sent, with its caller's number.
+type Bid = (usize, (usize, String), Rival);
+
 impl World {
+    fn request_of(&self, rival: Rival, cell: usize, name: &str) -> AdminRequest {
+        let with_step = |id| EntryTicket::of_request(id).nonce(EntryStep::Take);
+        let id = match rival {
+            Rival::Creates(id) => id,
+            Rival::Takes(id) => {
+                // The rest of a real nonce is random, and a seed must replay.
+                let mut nonce = with_step(id);
+                nonce.0[16..].fill(0);
+                return self.entry_with(cell, name, nonce);
+            }
+            Rival::HasNoTicket => return self.entry(cell, name),
+        };
+        AdminRequest::Create(Box::new(keys::signer(keys::RELEASES).sign(VolumeCreation {
+            cell: self.cells[cell].charter().id(),
+            names: vec![name.into()],
+            program: Some(Program::NAME.into()),
+            ticket: EntryTicket::of_request(id),
+            nonce: NONCE,
+        })))
+    }
+
+    /// Each rival tries each name twice during the chaos.
+    fn race(&mut self, cell: usize, tag: Tag) -> Vec<Bid> {
+        let mut bids = Vec::new();
+        for name in (0..6).map(|number| tag.name(&format!("contested-{number}"))) {
+            for rival in [RIVALS, RIVALS].concat() {
+                let (request, time) =
+                    (self.request_of(rival, cell, &name), self.rng.up_to(self.plan.chaos));
+                bids.push((self.admin_callers.len(), (cell, name.clone()), rival));
+                self.send_and_forget(cell, request, self.now + time);
+            }
+        }
+        bids
+    }
+
+    /// Returns how many names were won. Only `Take` may share one, with an entry that has no ticket.
+    fn check_winners(&self, bids: Vec<Bid>) -> Checked<usize> {
+        let mut winners = BTreeMap::<_, BTreeSet<_>>::new();
+        for (caller, name, rival) in bids {
+            if let AdminCaller::Operator(Some(AdminReply::Receipt(it))) =
+                &self.admin_callers[caller]
+                && it.statement.unverified().outcome.is_ok()
+            {
+                winners.entry(name).or_default().insert(rival);
+            }
+        }
+        for (name, rivals) in &winners {
+            if !matches!(Vec::from_iter(rivals)[..], [_] | [Rival::Takes(_), Rival::HasNoTicket]) {
+                return Err(format!("{name:?} has several winners: {rivals:?}"));
+            }
+        }
+        Ok(winners.len())
+    }
+
     fn entry(&self, cell: usize, name: &str) -> AdminRequest {
+        self.entry_with(cell, name, NONCE)
+    }
+
+    fn entry_with(&self, cell: usize, name: &str, nonce: Hash) -> AdminRequest {
         AdminRequest::Enter(Box::new(keys::signer(keys::RELEASES).sign(VolumeEntry {
             cell: self.cells[cell].charter().id(),
             names: vec![name.into()],
             program: Some(Program::NAME.into()),
-            nonce: NONCE,
+            nonce,
         })))
     }
 
@@ -42,7 +124,7 @@ impl World {
     }
 
     /// Gives the cell's volumes tagged names, and enters them.
-    fn tag(&mut self, cell: usize) -> Checked {
+    fn tag(&mut self, cell: usize) -> Checked<Tag> {
         let (action, born_in) = (Action::Tag { salt: NONCE }, self.cells[cell].origin.lineage());
         self.insist(cell, Action::Restrict)?;
         self.insist(cell, action.clone())?;
@@ -67,15 +149,20 @@ impl World {
             let time = self.now + self.rng.up_to(self.plan.chaos);
             self.send_and_forget(cell, self.entry(cell, name), time);
         }
-        Ok(())
+        Ok(tag)
     }
 }
 
-fn play(seed: u64) -> Checked {
+/// Returns how many names the rivals won.
+fn play(seed: u64) -> Checked<usize> {
     let mut rng = SeededRng::new(seed);
     let mut world = World::new(Plan::draw(&mut rng), rng);
     world.set_up()?;
-    (0..world.cells.len()).try_for_each(|cell| world.tag(cell))?;
+    let mut bids = Vec::new();
+    for cell in 0..world.cells.len() {
+        let tag = world.tag(cell)?;
+        bids.extend(world.race(cell, tag));
+    }
     world.chaos()?;
     world.finish()?;
     for cell in 0..world.cells.len() {
@@ -94,24 +181,38 @@ fn play(seed: u64) -> Checked {
             }
         }
     }
-    Ok(())
+    world.check_winners(bids)
+}
+
+fn play_all(seeds: std::ops::Range<u64>) {
+    let won =
+        seeds.clone().map(|seed| play(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}")));
+    assert!(won.sum::<usize>() > seeds.count(), "hardly any name was won");
 }
 
 #[test]
 fn restricted_cells_keep_every_promise_and_create_only_their_own_names() {
-    (0..80).for_each(|seed| assert_eq!(play(seed), Ok(()), "seed {seed}"));
+    play_all(0..80);
 }
 
 #[test]
 #[ignore = "more seeds"]
 fn so_they_do_in_thousands_of_seeds() {
-    (80..3000).for_each(|seed| assert_eq!(play(seed), Ok(()), "seed {seed}"));
+    play_all(80..3000);
 }
 
 #[test]
 fn a_cell_that_creates_another_name_is_caught() {
     for bug in [Bug::EntryIgnoresTheTag, Bug::RestrictedCellTakesOldEntries] {
         let is_caught = |seed| play(seed).is_err_and(|why| why.contains("lacks its tag"));
+        assert!(bug.plant(|| (0..10).any(is_caught)), "{bug:?}");
+    }
+}
+
+#[test]
+fn a_cell_that_gives_a_name_to_two_commands_is_caught() {
+    for bug in [Bug::CreationIgnoresTheTicket, Bug::CreationTakesAnUntakenName] {
+        let is_caught = |seed| play(seed).is_err_and(|why| why.contains("several winners"));
         assert!(bug.plant(|| (0..10).any(is_caught)), "{bug:?}");
     }
 }

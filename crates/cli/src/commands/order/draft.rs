@@ -10,6 +10,7 @@ use tallyguard_ops::cell::Cell;
 use tallyguard_ops::files::config::Name;
 use tallyguard_ops::policy::floors;
 use tallyguard_ops::policy::order_checks::check_running_nodes;
+use tallyguard_ops::policy::zones;
 use tallyguard_ops::records::register::Register;
 use tallyguard_ops::succession::founding;
 use tallyguard_ops::volumes::{move_harm, moves};
@@ -152,7 +153,10 @@ pub fn draft(verb: OrderVerb, setting: &Setting, signer: &Signer) -> Result<Draf
         OrderVerb::CancelPermit => plain(Action::CancelPermit),
         OrderVerb::Withdraw => plain(Action::Skip),
         OrderVerb::AddSeat { seat } => {
-            plain(Action::AddSeat(founding::enrolled_seat(mesh, setting.cell()?.seat(seat)?)?))
+            let cell = setting.cell()?;
+            let seat = founding::enrolled_seat(mesh, cell.seat(seat)?)?;
+            zones::check(mesh, &cell, &seat.zone, setting.timeout)?;
+            plain(Action::AddSeat(seat))
         }
         OrderVerb::RemoveSeat { seat } => plain(Action::RemoveSeat(seat)),
         OrderVerb::Voters { count } => plain(Action::SetVoters(count)),

@@ -7,6 +7,7 @@ use crate::support::{
 use serde_json::{Value, json};
 use tallyguard_dev::CellPlan;
 use tallyguard_ops::files::document::Document;
+use tallyguard_ops::records::register::Register;
 use tallyguard_protocol::cell::RecoveryRule;
 use tallyguard_protocol::record::generation_of;
 use tallyguard_sdk::{Expected, Proof};
@@ -14,9 +15,11 @@ use tallyguard_sdk::{Expected, Proof};
 impl Local {
     /// Signs `program` for a volume of the same name, into the directory `out`.
     fn sign_into(&self, out: &str, program: &str, flags: &str) {
+        let is_new = Register::read(&self.dir).unwrap().get(program).unwrap().is_none();
+        let new = if is_new { "--new --cell main" } else { "" };
         let words = format!(
             "manifest program --name {program} --volume {program} --security-version 1 --out {out} \
-             --new --cell main {flags}"
+             {new} {flags}"
         );
         let mut sign = self.command(&words.split_whitespace().collect::<Vec<_>>());
         run(sign.args(["--image", BINARY, "--", "enclave", program])).ok();

@@ -4,6 +4,7 @@ mod beside_keepers;
 mod homes;
 mod left_disks;
 mod new_logs;
+mod new_names;
 mod rolling;
 pub mod running;
 mod stored;

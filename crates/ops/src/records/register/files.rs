@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::UNIX_EPOCH;
 use tallyguard_protocol::ids::{Hash, Lineage};
-use tallyguard_protocol::naming::Tag;
+use tallyguard_protocol::naming::{EntryTicket, Tag};
 
 pub const SHARDS: &str = "volumes";
 /// How many shards are read or written at once.
@@ -55,14 +55,22 @@ struct RegisterShard(BTreeMap<String, Arc<RegisterEntry>>);
 struct Group {
     entry: Arc<RegisterEntry>,
     volumes: Vec<String>,
+    /// Further volumes, each with its [`RegisterEntry::request`].
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    requested: BTreeMap<String, EntryTicket>,
 }
 
 impl Document for RegisterShard {
     const FORMAT: &'static str = "volume register shard";
-    const VERSION: u32 = 2;
+    const VERSION: u32 = 3;
 
     fn version(&self) -> u32 {
-        if self.0.values().any(|entry| entry.moved_at.is_some()) { 2 } else { 1 }
+        let version = |entry: &Arc<RegisterEntry>| match (entry.request, entry.moved_at) {
+            (Some(_), _) => 3,
+            (_, Some(_)) => 2,
+            _ => 1,
+        };
+        self.0.values().map(version).max().unwrap_or(1)
     }
 }
 
@@ -288,18 +296,30 @@ fn path_of(mesh: &Path, number: u8) -> PathBuf {
 
 impl From<Vec<Group>> for RegisterShard {
     fn from(groups: Vec<Group>) -> Self {
-        let entries =
-            |Group { entry, volumes }| volumes.into_iter().map(move |name| (name, entry.clone()));
-        Self(groups.into_iter().flat_map(entries).collect())
+        let mut shard = BTreeMap::new();
+        for Group { entry, volumes, requested } in groups {
+            shard.extend(volumes.into_iter().map(|name| (name, entry.clone())));
+            let with =
+                |ticket| RegisterEntry { request: Some(ticket), ..RegisterEntry::clone(&entry) };
+            shard.extend(requested.into_iter().map(|(name, it)| (name, Arc::new(with(it)))));
+        }
+        Self(shard)
     }
 }
 
 impl From<RegisterShard> for Vec<Group> {
     fn from(shard: RegisterShard) -> Self {
-        let mut groups = BTreeMap::<Arc<RegisterEntry>, Vec<String>>::new();
+        let mut groups = BTreeMap::<Arc<RegisterEntry>, (Vec<_>, BTreeMap<_, _>)>::new();
         for (volume, entry) in shard.0 {
-            groups.entry(entry).or_default().push(volume);
+            match entry.request {
+                None => groups.entry(entry).or_default().0.push(volume),
+                Some(ticket) => {
+                    let shared = RegisterEntry { request: None, ..Arc::unwrap_or_clone(entry) };
+                    groups.entry(Arc::new(shared)).or_default().1.insert(volume, ticket);
+                }
+            }
         }
-        groups.into_iter().map(|(entry, volumes)| Group { entry, volumes }).collect()
+        let group = |(entry, (volumes, requested))| Group { entry, volumes, requested };
+        groups.into_iter().map(group).collect()
     }
 }

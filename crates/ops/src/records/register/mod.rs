@@ -15,6 +15,7 @@ use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::path::Path;
 use tallyguard_protocol::ids::{Lineage, VolumeId};
+use tallyguard_protocol::naming::EntryTicket;
 use tallyguard_protocol::order::MovingVolume;
 
 pub(crate) const REGISTER: &str = "volumes.json";
@@ -42,6 +43,9 @@ pub struct RegisterEntry {
     pub security_version: u32,
     /// The serial of the newest key that has signed such a manifest.
     pub signer_serial: u32,
+    /// The ticket of the `--request` that created it. A shard keeps it beside the entry, which many share.
+    #[serde(skip)]
+    pub request: Option<EntryTicket>,
 }
 
 impl RegisterEntry {
@@ -53,6 +57,7 @@ impl RegisterEntry {
             program: None,
             security_version: 0,
             signer_serial: 0,
+            request: None,
         }
     }
 }
@@ -149,11 +154,7 @@ impl Register {
             }
         }
         let twin = |known: &str, _: &RegisterEntry| new.check_against(known).err();
-        let twins = match unlisted.iter().all(|name| name.is_ascii()) {
-            true => self.0.scan_beyond_ascii(twin),
-            false => self.0.scan(twin),
-        };
-        twins?.pop().map_or(Ok(()), Err)
+        self.0.scan_beyond_ascii(twin)?.pop().map_or(Ok(()), Err)
     }
 
     /// The same for a program's name. A twin would escape the program's floors.
@@ -161,23 +162,23 @@ impl Register {
         if self.0.index.programs.contains_key(name) {
             return Ok(());
         }
-        let new = NewNames::check("program", [name])?;
-        self.releases().try_for_each(|(known, _)| new.check_against(known))
+        match NewNames::check("program", [name]) {
+            Ok(new) => self.releases().try_for_each(|(known, _)| new.check_against(known)),
+            // An order may have given it volumes before its first release.
+            Err(_) if self.count(|it| it.program.as_deref() == Some(name))? > 0 => Ok(()),
+            Err(why) => Err(why),
+        }
     }
 
-    /// The same for a key's prefix, which would not reach the names that it seems to.
+    /// A key's prefix beyond ASCII is only for the volumes that have it already.
     pub fn check_spelling_of_prefix(&self, prefix: &str) -> Result<()> {
-        if prefix.is_ascii()
-            || !self.0.scan(|name, _| name.starts_with(prefix).then_some(()))?.is_empty()
-        {
-            return Ok(());
+        let starts = |name: &str, _: &RegisterEntry| name.starts_with(prefix).then_some(());
+        match prefix.is_ascii() || !self.0.scan_beyond_ascii(starts)?.is_empty() {
+            true => Ok(()),
+            false => {
+                spelling::check_is_ascii("prefix", prefix, "merge in the directory that knows it")
+            }
         }
-        let new = NewNames::check("prefix", [prefix])?;
-        let reads_like = |name: &str, _: &RegisterEntry| {
-            let mut ends = name.char_indices().map(|(at, letter)| at + letter.len_utf8());
-            ends.find_map(|end| new.check_against(&name[..end]).err())
-        };
-        self.0.scan(reads_like)?.pop().map_or(Ok(()), Err)
     }
 
     /// Those of `names` that it lacks.
@@ -221,6 +222,7 @@ impl Register {
                 let RegisterEntry { home, came_from, moved_at, .. } = theirs;
                 entry = RegisterEntry { home, came_from, moved_at, ..entry };
             }
+            entry.request = entry.request.or(theirs.request);
             entry.program = entry.program.or_else(|| theirs.program.clone());
             if entry.program == theirs.program {
                 entry.security_version = entry.security_version.max(theirs.security_version);

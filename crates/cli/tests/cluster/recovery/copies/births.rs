@@ -2,6 +2,7 @@
 
 pub(super) mod false_claims;
 mod given_up;
+mod requests;
 
 use super::second_cell::{LAPTOP, PUT, add_a_cell, fails, set_up};
 use crate::runbooks::{CELLS, assert_says};
@@ -14,11 +15,8 @@ use tallyguard_mesh::LEVEL;
 use tallyguard_ops::MeshDir;
 use tallyguard_ops::asking::leader::Leader;
 use tallyguard_ops::records::register::{Home, Register, RegisterEntry};
-use tallyguard_ops::volumes::births::enter;
 use tallyguard_protocol::admin::AdminRequest;
 use tallyguard_protocol::envelope::Envelope;
-use tallyguard_protocol::ids::Hash;
-use tallyguard_protocol::naming::{EntryStep, EntryTicket};
 use tallyguard_protocol::wire;
 
 /// Makes `old` a directory from which no cell can be reached.
@@ -58,11 +56,12 @@ fn assert_does_not_boot(operator: &mut Rehearsal) {
 fn a_name_that_has_not_booted_is_not_taken_for_new_from_an_old_register() {
     let mut operator = with_two_cells();
     operator.shell("name_in second");
-    cut_off(&mut operator, "");
+    cut_off(&mut operator, "--request 1");
     operator.shell("sign; cp manifests/$logins.manifest true");
     fails(&mut operator, &format!("sign {LAPTOP} --new --cell main"), 2, "tag of cell second");
-    operator
-        .shell(&format!("sign {LAPTOP} --new --cell second; cmp manifests/$logins.manifest true"));
+    operator.shell(&format!(
+        "sign {LAPTOP} --new --request 1 --cell second; cmp manifests/$logins.manifest true"
+    ));
 }
 
 #[test]
@@ -70,7 +69,7 @@ fn a_name_with_data_is_not_new_while_it_waits_for_its_next_program() {
     let mut operator = with_two_cells();
     operator.shell(&format!("create second; {PUT}"));
     operator.shell("tallyguard order set-program kv-next --volume $logins --yes");
-    fails(&mut operator, &format!("sign {LAPTOP} --new"), 2, "does not say so");
+    fails(&mut operator, &format!("sign {LAPTOP} --new"), 2, "is not new");
 }
 
 #[test]
@@ -99,11 +98,11 @@ fn a_command_that_is_run_again_takes_each_birthplace_that_it_had_entered() {
     let mut operator = with_two_cells();
     let before = records(&mut operator);
     operator.shell("name_in main; name_users 1200; rm -r manifests");
-    cut_off(&mut operator, "--volumes names");
+    cut_off(&mut operator, "--volumes names --request 1");
     let after = records(&mut operator);
     assert_eq!([after[0] - before[0], after[1]].iter().sum::<u64>(), 1201);
     operator.shell("sign --volumes names; mv manifests first");
-    operator.shell(&format!("tac names > again; sign {LAPTOP} --new --volumes again"));
+    operator.shell(&format!("tac names > again; sign {LAPTOP} --new --request 1 --volumes again"));
     operator.shell("for file in manifests/*; do cmp $file first/${file#*/}; done");
     assert_eq!(records(&mut operator), after);
 }
@@ -113,7 +112,7 @@ fn a_cell_that_is_down_holds_up_only_the_names_that_bear_its_tag() {
     let mut operator = with_two_cells();
     // This copy must ask which cell has a tag.
     operator.shell(&format!("create second; {PUT}; rm old/cells/*/tag@*"));
-    operator.shell("for n in 11 12 13; do stop node-$n node; done; sign; sign --new");
+    operator.shell("for n in 11 12 13; do stop node-$n node; done; sign");
     fails(&mut operator, &format!("sign {LAPTOP} --new --timeout 2"), 3, "cell second");
     fails(&mut operator, "name_in second --timeout 2", 3, "cell second");
     let seen = operator.shell(&format!(
@@ -147,7 +146,7 @@ fn a_recovery_gives_its_cell_a_new_tag_though_the_other_is_down() {
     operator.sign_and_apply("mesh");
     // Nothing tells it from a name whose record the recovery has lost.
     fails(&mut operator, "sign --new", 2, "since cell main has been recovered");
-    operator.shell(&format!("create main; {PUT}; logins=$kept; sign --new; {PUT}"));
+    operator.shell(&format!("create main; {PUT}; logins=$kept; sign; {PUT}"));
 }
 
 #[test]
@@ -200,7 +199,7 @@ fn a_mesh_whose_second_cell_was_never_founded_still_creates_volumes() {
     operator.list_second_cell().shell(&format!(
         "tallyguard cell define --cell second --voters 3; sign --new --volume other
         rm -r mesh/cells/second; cp alone.toml mesh/tallyguard.toml
-        sign --new --volume third; kv host-1 third; {PUT}"
+        logins=third; sign --new; {PUT}; kv host-1 other"
     ));
 }
 
@@ -262,7 +261,7 @@ fn hold_entries(operator: &mut Rehearsal) -> (mpsc::Receiver<()>, mpsc::Sender<(
                 received.extend_from_slice(&chunk[..length]);
             }
             let body = Envelope::read(&mut &received[..]).ok()??.body;
-            if let AdminRequest::Enter(_) = wire::ADMIN.decode(body).ok()? {
+            if let AdminRequest::Create(_) = wire::ADMIN.decode(body).ok()? {
                 is_held.send(()).ok();
                 released.lock().unwrap().recv().ok();
             }
@@ -378,11 +377,12 @@ fn a_cell_learns_of_a_given_up_birthplace_that_the_config_still_lists() {
 fn a_batch_that_was_partly_entered_is_finished_once_there_is_room_for_the_rest() {
     let mut operator = with_two_cells();
     operator.shell("name_in second; name_users 9 --cell second; head -4 names > some");
-    cut_off(&mut operator, &format!("{LAPTOP} --volumes some"));
+    cut_off(&mut operator, &format!("{LAPTOP} --volumes some --request 1"));
     assert_eq!(records(&mut operator)[1], 5);
     operator.shell("tallyguard order volume-limit 9 --cell second");
-    fails(&mut operator, "sign --new --volumes names", 1, "at its limit on records");
-    operator.shell("tallyguard order volume-limit 10 --cell second; sign --new --volumes names");
+    let retry = "sign --new --volumes names --request 1";
+    fails(&mut operator, retry, 1, "at its limit on records");
+    operator.shell(&format!("tallyguard order volume-limit 10 --cell second; {retry}"));
     assert_eq!(records(&mut operator)[1], 10);
 }
 
@@ -423,7 +423,7 @@ fn a_name_that_was_lost_with_its_cell_is_not_new_to_an_old_register() {
     add_a_cell(&mut operator);
     operator.shell(&format!("create second; {PUT}"));
     operator.shell("lost=$logins; name_in main; kept=$logins");
-    cut_off(&mut operator, "");
+    cut_off(&mut operator, "--request 1");
     operator.shell("logins=$lost; for n in 11 12 13; do stop node-$n node; done");
     give_up(&mut operator, "tallyguard volume list --mesh old");
     fails(&mut operator, &format!("sign {LAPTOP} --new"), 2, NO_SUCH_TAG);
@@ -437,7 +437,7 @@ fn a_name_that_was_lost_with_its_cell_is_not_new_to_an_old_register() {
 
     operator.shell(&format!(
         "for name in $kept $(tallyguard volume name fresh --mesh old); do
-          sign_only $name {LAPTOP} --new; kv host-1 $name
+          sign_only $name {LAPTOP} --new --request 1; kv host-1 $name
         done"
     ));
 }
@@ -495,118 +495,24 @@ fn a_name_that_was_used_after_a_command_was_cut_off_is_not_new_to_its_retry() {
 }
 
 #[test]
-fn two_jobs_in_one_directory_may_share_a_name() {
+fn two_jobs_of_one_request_may_share_a_name() {
     let mut operator = with_two_cells();
     operator.shell(
         "for race in {1..6}; do
           tallyguard volume name --stems <(seq -f job-$race-%g 19) --cell second > names
           logins=$(sed -n 10p names); head -9 names > first; tail -9 names > last
-          sign --new --volumes first & sign --new --volumes last; wait $!
+          sign --new --request $race --volumes first & sign --new --request $race --volumes last; wait $!
         done",
     );
 }
 
 #[test]
-fn a_directory_that_was_cut_off_has_lost_a_name_that_another_has_finished() {
-    let mut operator = with_two_cells();
-    operator.shell("name_in second");
-    cut_off(&mut operator, "");
-    operator.shell(&format!("sign --new {LAPTOP}"));
-    for _once_and_again in 0..2 {
-        fails(&mut operator, "sign --new", 2, "is not new");
-    }
-    operator.shell(PUT);
-    fails(&mut operator, "sign --new", 2, "is not new");
-    operator.shell("sign; sign --new");
-}
-
-#[test]
-fn a_retry_takes_its_names_as_a_first_try_does() {
+fn a_retry_keeps_its_names_as_a_first_try_does() {
     let mut operator = with_two_cells();
     operator.shell("name_in second; name_users 2");
     cut_off(&mut operator, "--volumes names");
     operator.shell("sign --new --volumes names");
     for list in ["", "--volumes names"] {
         fails(&mut operator, &format!("sign --new {list} {LAPTOP}"), 2, "is not new");
-        operator.shell("rm -r old/cells/*/entering");
-    }
-}
-
-#[test]
-fn a_volume_may_boot_before_its_name_is_taken() {
-    let mut operator = with_two_cells();
-    operator.shell("name_in second");
-    cut_off(&mut operator, "");
-    // As if the command had got as far as this manifest, and now went on.
-    operator.shell(&format!("sign; {PUT}"));
-    enter_logins(&mut operator, || EntryTicket::new(Hash::random()).nonce(EntryStep::Take));
-}
-
-fn enter_logins(operator: &mut Rehearsal, nonce: impl Fn() -> Hash) {
-    let names = [operator.shell("echo $logins").trim().to_owned()];
-    let mesh = MeshDir::open(&operator.path("old")).unwrap();
-    let signer = mesh.signer(Some(operator.path("laptop.key"))).unwrap();
-    let cell = mesh.cell(Some("second")).unwrap();
-    enter(&mesh, &signer, &cell, (&names, Some("kv")), nonce, TIMEOUT).unwrap();
-}
-
-#[test]
-fn a_merge_ends_what_the_other_directory_has_finished() {
-    let mut operator = with_two_cells();
-    operator.shell("name_in second");
-    cut_off(&mut operator, "");
-    let merge = "tallyguard config merge mesh --trust --yes --mesh old";
-    operator.shell(&format!("{merge}; sign --new; {PUT}; {merge}; sign --new {LAPTOP}"));
-}
-
-#[test]
-fn a_retry_takes_its_names_after_a_merge_too() {
-    let mut operator = with_two_cells();
-    operator.shell("name_in second; cp -r mesh other");
-    cut_off(&mut operator, "");
-    operator
-        .shell("tallyguard config merge mesh --trust --yes --mesh other; sign --new --mesh other");
-    fails(&mut operator, &format!("sign --new {LAPTOP}"), 2, "is not new");
-}
-
-/// Release 0.5 sends just this entry, whether its command succeeds or is cut off.
-#[test]
-#[should_panic = "it passes for new"]
-fn known_issue_a_name_that_was_never_taken_is_not_new() {
-    let mut operator = with_two_cells();
-    operator.shell("name_in second");
-    enter_logins(&mut operator, Hash::random);
-    assert!(!operator.shell("sign --new || true").contains("signed 1"), "it passes for new");
-}
-
-/// The cell cannot tell this from a command that has ended, whose name is in use.
-#[test]
-#[should_panic = "the retry is refused"]
-fn known_issue_a_command_that_is_killed_after_its_last_entry_is_retried_elsewhere() {
-    let mut operator = with_two_cells();
-    operator.shell("name_in second");
-    let ticket = EntryTicket::new(Hash::random());
-    enter_logins(&mut operator, || ticket.nonce(EntryStep::Take));
-    let retry = operator.shell("sign --new 2>&1 || true");
-    operator.shell("sign --cell second");
-    assert!(!retry.contains("is not new"), "the retry is refused");
-}
-
-#[test]
-fn a_command_that_is_killed_before_its_register_is_finished_in_either_directory() {
-    let mut operator = with_two_cells();
-    for (entered, first, second) in [(1, "", LAPTOP), (2, LAPTOP, "")] {
-        operator.shell(&format!("logins=$(tallyguard volume name user-{entered} --cell second)"));
-        let register = std::fs::File::open(operator.path("mesh")).unwrap();
-        register.lock().unwrap();
-        operator.shell(
-            r#"tallyguard manifest program --name kv --image "$(command -v tallyguard)" \
-              --security-version 1 --new --volume $logins --out manifests -- enclave kv &"#,
-        );
-        eventually("it is entered", || (records(&mut operator)[1] == entered).then_some(()));
-        operator.shell("kill -KILL $!; wait $! || true");
-        register.unlock().unwrap();
-        operator.shell(&format!("sign --new {first}"));
-        fails(&mut operator, &format!("sign --new {second}"), 2, "is not new");
     }
 }

@@ -282,9 +282,10 @@ fn of_two_directories_that_both_sent_an_entry_only_one_succeeds() {
     fails(&mut operator, &format!("sign --new {OLD}"), 1, "at its limit on records");
     operator.shell("tallyguard cell uncordon --cell second; sign --new");
     fails(&mut operator, &format!("sign --new {OLD}"), 2, "is not new");
-    for _race in 0..5 {
+    for race in 0..5 {
         let said = operator.shell(&format!(
-            "name_in second; sign --new & sign --new {OLD} || true; wait $! || true"
+            "logins=$(tallyguard volume name race-{race} --cell second)
+            sign --new & sign --new {OLD} || true; wait $! || true"
         ));
         assert_eq!(said.matches("signed 1 manifest").count(), 1, "{said}");
     }
@@ -323,13 +324,4 @@ fn a_recovery_stops_at_a_revocation_that_was_withdrawn_in_another_cell() {
     fails(&mut operator, "tallyguard recover plan", 1, "to cell second is withdrawn");
     fails(&mut operator, &format!("env -u TALLYGUARD_CELL {revoke}"), 3, "only pending");
     operator.shell("tallyguard recover plan");
-}
-
-#[test]
-#[should_panic = "both directories took the name for new"]
-fn known_issue_a_lone_cell_knows_of_a_name_that_another_directory_has_signed() {
-    let mut operator = set_up();
-    operator.shell("cp -r mesh old; sign --new");
-    let said = operator.shell(&format!("sign --new {OLD} 2>&1 || true"));
-    assert!(!said.contains("signed 1 manifest"), "both directories took the name for new");
 }

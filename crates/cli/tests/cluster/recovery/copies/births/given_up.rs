@@ -135,10 +135,9 @@ fn a_name_with_data_is_not_new_when_one_cell_is_left() {
     operator.shell(&format!("sign {LAPTOP} --cell main"));
 
     // A command can still be run again.
-    operator.shell("create_as fresh main; sign_only $fresh --new");
-    operator.shell("name_in main");
-    super::cut_off(&mut operator, "");
-    operator.shell(&format!("sign {LAPTOP} --new"));
+    operator.shell("logins=$(tallyguard volume name fresh)");
+    super::cut_off(&mut operator, "--request 1");
+    operator.shell(&format!("sign {LAPTOP} --new --request 1; sign --new --request 1"));
 }
 
 #[test]

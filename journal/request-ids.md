@@ -1,0 +1,58 @@
+# Who owns a new name
+
+`manifest program --new` passed over the names that its own register had. So a second tenant who was given a used name got exit 0, and a manifest
+that read the first tenant's data ([Z5](bugs/Z5-new-skipped-a-registered-name.md)). A script showed it on release 0.6. Three more holes were known:
+two racers could both succeed, a silent cell gave exit 0 with a warning, and a name of 0.5 passed for new ([N03](bugs/N03-new-signed-a-name-in-use.md),
+[X455](bugs/X455-a-name-of-0.5-passes-for-new.md)).
+
+They had one root. A retry and a second tenant send the same command, and the tools guessed which it was from how far the first had come.
+Now the caller says so, with `--request`. Exit 0 means that no other command has the name, and the command wins every name before it writes a manifest.
+[The tools' design](../crates/ops/src/design.md#entering-new-volumes) has the rules.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| One writable mesh directory, in git or with a serial that cells record | Rejected on paper. Sharing a directory was what showed Z5. A lost or restored home stops revocations, and its lock would undo [tagged names](tagged-names.md). |
+| Keep `Begin`, the manifests and then `Take`, and only refuse registered names | The loser of a race has a manifest, and the last message can always be lost. |
+| **A request id, and one `Create` before any manifest** | Chosen. A retry in another directory now needs the id. |
+| `Create` as a third label in an entry's nonce | It needs no new message, but a cell of level 6 would carry it out as an entry with no ticket. As a statement of its own, it is refused there. |
+
+A ticket still has 32 bits, and lies where level 6 put it, so it moves with its volume and takes no memory. Two commands that want one name share a ticket once in four billion times.
+
+## What the first design lacked
+
+The model is `lab/models/tests/cells/names/requests.rs`: three runs, two directories, kills, copies, merges, and a rise of the level. Its three searches have 56,000, 212,000 and
+2,600 states. Each row but the last was reasoned first, and is a planted bug that the model catches.
+
+| As first designed | What goes wrong | Now |
+|---|---|---|
+| A random ticket stays in its note until the register is written | A command that then fails to write its manifests can never be retried. | It stays until a manifest is written. |
+| Any command in the directory reads that note | Two tenants who run at once share the ticket, and both exit 0. | A command locks its notes, and the next one waits. |
+| A copy of the directory has the note too | The retry in each exits 0. | The note names its folder's inode. A backup that is restored into the very same folder still counts as the command. |
+| Only a lone cell's directory keeps a request's ticket | At level 6, `--request` wins a name that 0.5 created in that same directory. | The register keeps it for every name. |
+| A silent lone cell gives a note | Exit 0 for a name that has booted. | Exit 3. Signing with no network still works without `--new`. |
+
+A random ticket could go into the register too, which would be one rule in place of two. But then 0.6's tools could not read a directory after any `--new`, and each name would take twice the room.
+
+The simulator has five rivals race for six names in each cell during its faults, and catches both planted bugs of `Create`.
+One older test of a race proved nothing: it used the same name in each round, and the winner's exit 0 was Z5.
+
+## Speed
+
+At level 7 a creation is one question to any member and one commit, where it was two commits. It writes one note where it wrote up to two for each cell, and none with `--request`.
+The note's removal is now synced, since a note that came back after a power cut would let a second tenant in.
+
+One name in a mesh of two cells takes nine syncs, as before. In test builds on a machine at a load of 150, the median of 60 commands was 105 and 85 ms for release 0.6, and 92 and 78 ms now.
+Those runs alternated, but that load allows no finer reading than that it is not slower.
+
+## Names are ASCII
+
+Release 0.6 let a new name be any UTF-8 that passed five rules against disguises, and testers kept finding a sixth ([N06](bugs/N06-one-name-in-two-unicode-forms.md)).
+Those rules are deleted. A new volume, program, prefix or zone is printable ASCII, so no new name can disguise itself. What stays is the check of a new name against older ones.
+The cost is that a tenant's own name must be encoded, or replaced by a number.
+
+## A drain asks every cell
+
+A drain beside a silent cell looked just like a drain of a compromised cell that lists that cell's volume ([S40](bugs/S40-a-drain-signed-for-any-id-that-its-cell-listed.md)).
+The tools chose to go on. Now they stop, and `--unasked` makes it the operator's choice. `--to` and `--among` no longer keep a cell from being asked, which had opened the same hole with every cell up.
