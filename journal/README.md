@@ -70,6 +70,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Succession](succession.md) | Who decides which successor serves, when any directory may be old? |
 | | [Choosing a log](choosing-a-log.md) | Which log does a recovery start from, who votes afterwards, and how many hosts may lie? |
 | | [Logs that turn up late](late-logs.md) | When does a saved plan stand, if no host may keep the holders signing? |
+| | [The disk that a recovery node has now](present-disks.md) | What happens if a disk is mounted late, or is away for one run? |
 | | [Marks](marks.md) | How does a recovery know a log that has lost its end, or an old clone of a disk? |
 | | [A founder that never wrote](unwritten-founders.md) | Why is its empty disk no missing log? |
 | | [Following an activation](following.md) | How does a fleet come back from a recovery with nothing signed or shipped? |

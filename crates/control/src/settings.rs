@@ -12,6 +12,8 @@ use tallyguard_protocol::status::RestartObstacle;
 pub const EXIT_REPLACED: u8 = 75;
 /// The node's exit code after an order halted it. Leave it stopped until the recovery.
 pub const EXIT_HALTED: u8 = 76;
+/// A recovery node's exit code once its disk is not the one that it read. Start it to recover again.
+pub const EXIT_READS_AGAIN: u8 = 77;
 /// How long a stopping node waits for its disk.
 pub const STOP_TIMEOUT: Duration = Duration::from_secs(4);
 

@@ -99,6 +99,9 @@ pub enum ExitReason {
     MakesWay,
     /// It is a second launch, and found no member that it need resume.
     NotNeeded,
+    /// It was started for a recovery, and its disk is no longer the one that it read. A new launch
+    /// can offer what is there now.
+    MustReadAgain,
 }
 
 impl Message {

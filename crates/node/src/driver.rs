@@ -17,6 +17,7 @@ use crate::peers::{Connector, Peers};
 use crate::sleep::Sleep;
 use crate::stopping::{OpenLog, StopNote};
 use crate::threads::{spawn_background, spawn_vital};
+use crate::unread_logs::LogWatch;
 use std::collections::VecDeque;
 use std::io;
 use std::net::TcpListener;
@@ -56,6 +57,8 @@ pub struct CoreLoop {
     pub peer_port: Option<PeerPort>,
     pub peers: Peers,
     pub disk: NodeDisk,
+    /// A recovery node has one until the activation.
+    pub log_watch: Option<LogWatch>,
     pub admin_queue: AdminQueue,
     pub migration_sender: MigrationSender,
     pub metrics: Arc<Metrics>,
@@ -177,8 +180,14 @@ impl CoreLoop {
                 if matches!(event, DiskEvent::Moved { .. }) {
                     self.keeper.drop_checkpoint();
                 }
+                match (&event, &self.log_watch) {
+                    (DiskEvent::PathChanged(_), Some(_)) => self.node.note_other_disk(),
+                    (DiskEvent::Moved { to }, Some(watch)) => watch.follow(to.clone()),
+                    _ => {}
+                }
                 self.disk.hear(event, &mut self.node)
             }
+            Input::UnreadLog => self.node.note_unread_log(),
             Input::RestartObstacle(obstacle) => self.node.set_restart_obstacle(obstacle),
             Input::Halt => self.node.halt_unasked(),
             Input::Keeper(event) => self.keeper.hear(*event, &mut self.node),
@@ -234,7 +243,10 @@ impl CoreLoop {
             }
             Output::VotersUp(voters) => self.io_threads.share_launches_among(voters),
             Output::Chartered(certificate) => self.enter_cell(certificate)?,
-            Output::Activated(activation) => self.io_threads.show_activation(&activation),
+            Output::Activated(activation) => {
+                self.log_watch = None;
+                self.io_threads.show_activation(&activation)
+            }
             Output::ToKeeper(message) => self.keeper.send(&message),
             Output::ReadLog(parked) => {
                 let cell = self.certificate.as_ref().expect("the charter comes first");

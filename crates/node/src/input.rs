@@ -21,6 +21,8 @@ pub enum Input {
     Creation(Box<Creation>, Ticket),
     Admin(AdminCall),
     Disk(DiskEvent),
+    /// A recovery node's disk holds a log that it did not read.
+    UnreadLog,
     RestartObstacle(Option<RestartObstacle>),
     /// The node is to stop, and its log is broken.
     Halt,

@@ -13,6 +13,7 @@ use crate::peers::Peers;
 use crate::stop_request::stop_with;
 use crate::stopping::Stopper;
 use crate::stored_logs;
+use crate::unread_logs::LogFiles;
 use std::io::{self, Write};
 use std::net::{SocketAddr, TcpListener};
 use std::process::ExitCode;
@@ -21,7 +22,7 @@ use std::time::Instant;
 use tallyguard_control::data_dir::{check_writable, lack_of_room};
 use tallyguard_control::keeper::KEEPER_SETTINGS;
 use tallyguard_control::settings::{
-    Addresses, EXIT_HALTED, EXIT_REPLACED, Listening, Settings, StartMode,
+    Addresses, EXIT_HALTED, EXIT_READS_AGAIN, EXIT_REPLACED, Listening, Settings, StartMode,
 };
 use tallyguard_enclave::{Enclave, NotAttested, Platform};
 use tallyguard_mesh::{ExitReason, Node, Start};
@@ -102,6 +103,10 @@ pub fn main_with_hook(
             );
             ExitCode::from(EXIT_REPLACED)
         }
+        Ok(Some(ExitReason::MustReadAgain)) => {
+            tracing::warn!("the disk has changed since its logs were read, so the offer is void");
+            ExitCode::from(EXIT_READS_AGAIN)
+        }
         Ok(Some(ExitReason::Halted)) => {
             tracing::warn!("an order halted this node, and its log is ready for a recovery");
             ExitCode::from(EXIT_HALTED)
@@ -143,6 +148,7 @@ fn run(
         }
     };
     let (mut later, mut checkpoint, mut cache) = (Vec::new(), None, None);
+    let mut files_read = None;
     let start = match start {
         StartMode::Found => Start::Found,
         StartMode::Join(charter) => {
@@ -156,6 +162,8 @@ fn run(
             Start::Second(*charter)
         }
         StartMode::Recover(old) => {
+            let me = credentials.identity().key.member_id();
+            files_read = Some(LogFiles::list(dir.clone(), old.certificate.unverified(), me)?);
             let mut logs =
                 crate::read_logs(&dir, &credentials.sealing_key, old.certificate.unverified())?;
             if left_under_0_4 {
@@ -184,6 +192,7 @@ fn run(
         keeper: KeeperSide::new(mailbox.clone(), checkpoint),
         gate: &stopper.gate,
         io_threads: IoThreads::start(client, route, sizes, mailbox, &metrics)?,
+        log_watch: files_read.map(|files| files.watch(mailbox.clone())).transpose()?,
         disk: NodeDisk::start(
             (dir, lock),
             lack_of_room,

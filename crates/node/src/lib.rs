@@ -41,6 +41,7 @@ mod stopping;
 mod stored_logs;
 mod threads;
 mod turns;
+mod unread_logs;
 
 pub use client_io::quotas;
 pub use disk::AfterSync;

@@ -45,6 +45,7 @@ pub enum Bug {
     ExportBeforeActivation,
     ImportBeforeActivation,
     ForgetBeforeActivation,
+    UnreadLogIsIgnored,
     PlanTrustsAnyMachine,
     PlanHidesSilentSeat,
     OnlyVotersLogsRanked,

@@ -5,10 +5,11 @@ use crate::planning::saw_more_committed;
 use crate::proposal::Proposal;
 use crate::seat_offer::SeatOffer;
 use std::collections::{BTreeMap, BTreeSet};
+use tallyguard_protocol::cell::Seat;
 use tallyguard_protocol::founding::{
-    LogEnd, LogSummary, ReadLog, check_intact_logs_suffice, is_shut_out,
+    LogEnd, LogSummary, ReadLog, check_intact_logs_suffice, damage_to, is_shut_out,
 };
-use tallyguard_protocol::ids::{CellId, Hash, MachineTag, SeatId};
+use tallyguard_protocol::ids::{CellId, Hash, MachineTag, MemberId, SeatId};
 
 /// What a new plan would gain from a log that the saved one has not read.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -72,6 +73,36 @@ impl Proposal {
     pub fn reads_an_activation(&self) -> bool {
         let logs = self.offers.iter().flat_map(|offer| &offer.statement.unverified().logs);
         logs.flat_map(|log| &log.detail).any(|log| log.activated)
+    }
+
+    /// The seats that may hold a log which this plan has not weighed, and that do not say.
+    ///
+    /// A recovery node stops when a log turns up on its disk, and is silent until it has read that.
+    /// So a seat that gave the plan no intact log must make a new offer, or show that the launch
+    /// which made the last one still `runs`.
+    pub fn unheard_seats(
+        &self,
+        offers: &[SeatOffer],
+        runs: impl Fn(MemberId) -> bool,
+    ) -> Vec<SeatId> {
+        let (Some(records), Some(plan)) =
+            (self.charter.operator_records(), &self.charter.body.recovery)
+        else {
+            return Vec::new();
+        };
+        let read = self.read_logs();
+        let gave_its_log = |seat: &Seat| {
+            let is_intact = |&log: &ReadLog| damage_to(log, &read).is_none();
+            read.iter().filter(|(it, _)| it.machine == seat.machine).any(is_intact)
+                && plan.missing.iter().all(|voter| voter.seat != seat.id)
+        };
+        let is_heard = |seat: &Seat| {
+            let mut launches = self.offers.iter().map(|it| it.token.unverified());
+            offers.iter().any(|it| it.seat == seat.id)
+                || launches.all(|it| it.machine != seat.machine || runs(it.key.member_id()))
+        };
+        let seats = records.seats_not_left_out().filter(|it| !gave_its_log(it) && !is_heard(it));
+        seats.map(|seat| seat.id).collect()
     }
 
     /// Those that the `late` logs raise.

@@ -37,8 +37,10 @@ pub enum Setback {
     HoldsLess(CellId),
     #[error(
         "the successor {0:.16} began with logs that are not on offer now, and that may hold acked writes \
-         which these lack. Bring them back, or go on from its own logs with `--go-on-from {0}`. If \
-         that has found too few, give both `--abandon {0}` and --accept-damage"
+         which these lack. Bring them back, or go on from its own logs with `--go-on-from {0}`. No \
+         flag drops those while their files are there. Only if a node with that successor's charter \
+         has logged that they \"hold no readable log\", move the files with {0:.16} in their names out \
+         of its data directory, start it again, and give both `--abandon {0}` and --accept-damage"
     )]
     HoldsLessThanSuccessor(CellId),
     #[error(

@@ -1,7 +1,7 @@
 //! Keeps a node running. How soon a dead node is back decides how long its cell is one short.
 //!
-//! Only the first launch may found or recover. Every later one joins, and waits for a charter
-//! rather than fall back to anything else.
+//! Only the first launch may found or recover, or one that replaces a recovery node whose disk has
+//! changed. Every other one joins, and waits for a charter rather than fall back to anything else.
 
 use crate::node::{LaunchEnd, NodeJob, NodeProcess};
 use crate::restart::RestartCheck;
@@ -9,12 +9,14 @@ use anyhow::Result;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use std::io;
 use std::os::unix::process::ExitStatusExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
-use tallyguard_control::settings::{EXIT_HALTED, EXIT_REPLACED, STOP_TIMEOUT, StartMode};
+use tallyguard_control::settings::{
+    EXIT_HALTED, EXIT_READS_AGAIN, EXIT_REPLACED, STOP_TIMEOUT, StartMode,
+};
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::files::document::exists;
 use tallyguard_ops::waiting::retry;
@@ -58,7 +60,7 @@ struct Watch {
     job: NodeJob,
     policy: Policy,
     /// The identity that the first launch was to recover. No later one may join it.
-    superseded: Option<CellId>,
+    superseded: Option<Box<Charter>>,
     state: Mutex<SupervisorState>,
     stopped: Condvar,
 }
@@ -96,7 +98,7 @@ impl Supervisor {
             )),
             FirstLaunch::Found => Ok(StartMode::Found),
             FirstLaunch::Recover(old) => {
-                superseded = Some(old.id());
+                superseded = Some(old.clone());
                 Ok(StartMode::Recover(old))
             }
         })?;
@@ -159,13 +161,25 @@ impl Drop for Supervisor {
     }
 }
 
-fn join(cell: &Cell, superseded: Option<CellId>) -> Result<StartMode> {
+fn join(cell: &Cell, superseded: Option<&Charter>) -> Result<StartMode> {
     let charter = cell.charter()?;
-    if Some(charter.id()) == superseded {
+    if superseded.is_some_and(|old| old.id() == charter.id()) {
         let path = cell.charter_path();
         return Err(unavailable!("{path:?} is from before the recovery; copy the new one there"));
     }
     Ok(StartMode::Join(Box::new(charter)))
+}
+
+/// For a recovery node that has asked to read its disk again. It joins if the recovery is over.
+fn recover_again(cell: &Cell, old: &Charter, data_dir: &Path) -> Result<StartMode> {
+    // A launch would make an empty directory, where the operator is about to put the true one.
+    if !data_dir.is_dir() {
+        return Err(unavailable!("{data_dir:?} leads to no directory"));
+    }
+    match cell.charter()?.predecessors().contains(&old.id()) {
+        true => join(cell, None),
+        false => Ok(StartMode::Recover(Box::new(old.clone()))),
+    }
 }
 
 fn is_or_follows(charter: &Charter, id: CellId) -> bool {
@@ -202,8 +216,10 @@ impl Watch {
             if (ending.joined && !gave_up) || pace.launched.elapsed() > SOUND_RUN {
                 pace.gap = SHORTEST_GAP;
             }
+            let reads_again =
+                ending.exit.as_ref().is_ok_and(|exit| exit.code() == Some(EXIT_READS_AGAIN.into()));
             if self.record_ending(ending) {
-                current = self.relaunch(&mut pace);
+                current = self.relaunch(&mut pace, reads_again);
             }
         }
     }
@@ -217,7 +233,7 @@ impl Watch {
                 identity = process.status().and_then(|status| status.cell);
             }
             check.obstacle(&self.job, process, |cell| {
-                match join(cell, self.superseded) {
+                match join(cell, self.superseded.as_deref()) {
                     // A founder's charter is yet to be made, so nothing is amiss.
                     Err(_) if !joined && identity.is_none() => return Ok(()),
                     start => start?,
@@ -293,6 +309,7 @@ impl Watch {
                 return false;
             }
             Some(EXIT_REPLACED) => tracing::info!("the cell dropped or replaced the node"),
+            Some(EXIT_READS_AGAIN) => tracing::info!("the recovery node must read its disk again"),
             _ if matches!(signal, Some(SIGTERM | SIGINT)) => {
                 tracing::info!(restart = self.policy.restart, "a signal stopped the node")
             }
@@ -313,10 +330,14 @@ impl Watch {
         !waited.expect("no holder of the lock panics").0.stopping
     }
 
-    fn relaunch(&self, pace: &mut RestartBackoff) -> Option<Arc<NodeProcess>> {
+    fn relaunch(&self, pace: &mut RestartBackoff, reads_again: bool) -> Option<Arc<NodeProcess>> {
+        let start = |cell: &Cell| match self.superseded.as_deref() {
+            Some(old) if reads_again => recover_again(cell, old, &self.job.data_dir),
+            superseded => join(cell, superseded),
+        };
         let mut last_problem = String::new();
         while self.await_turn(pace) {
-            match self.job.launch(|cell| join(cell, self.superseded)) {
+            match self.job.launch(start) {
                 Ok(process) => return self.publish(process),
                 Err(error) => {
                     let problem = format!("{error:#}");

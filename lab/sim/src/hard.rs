@@ -88,6 +88,7 @@ hard_states! {
     RetiredMachineOffered: "A retired machine answered a recovery at a new seat's address",
     OldLogsRefused: "Logs were refused for lacking something that the operator had a receipt for",
     OldLogExposed: "A plan was refused because a log ended before its mark in another",
+    DiskMountedLate: "A recovery node was given its disk after a plan was signed without it",
     RecoveredWithoutSeat: "A recovery was signed without some seat's machine",
     RecoveredFromBackups: "A recovery node read a log that had been deleted and restored",
     SignersRefused: "The signers refused a plan whose stated assumption was false",

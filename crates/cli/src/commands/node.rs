@@ -32,7 +32,7 @@ const ROOM_CHECK_PERIOD: Duration = Duration::from_millis(250);
 pub struct Args {
     #[command(flatten)]
     seat: SeatArgs,
-    /// What the first launch is for. Every later one joins.
+    /// What the first launch is for. Later ones join, but a recovery node whose disk changes reads it again.
     #[arg(long, value_enum, default_value = "join", env = "TALLYGUARD_START")]
     start: StartArg,
     /// Listen on this address, and not on the one that others dial.

@@ -3,15 +3,33 @@
 use super::{FIRST_INDEX, Node, NodeStage};
 use crate::founding_node::FoundingNode;
 use crate::message::Message;
+use crate::output::ExitReason;
 use crate::quorum::Tips;
 use tallyguard_protocol::admin::AdminReply;
 use tallyguard_protocol::founding::{Cargo, Charter, LogPart, Offer};
 use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::status::OLDEST_LEVEL;
 use tallyguard_protocol::token::EnclaveSigned;
 
 impl<T> Node<T> {
+    /// Tells a recovery node that its data path leads elsewhere. That withdraws its offer.
+    pub fn note_other_disk(&mut self) {
+        if matches!(self.stage, NodeStage::FoundingNode(_)) {
+            self.note_unread_log();
+        }
+    }
+
+    /// Tells a recovery node that its disk holds a log which it did not read. No plan has weighed
+    /// that log, and an activation would have it deleted, so the node takes no part in one.
+    pub fn note_unread_log(&mut self) {
+        let is_activated = self.stage.cell().is_some_and(|(_, state)| state.is_active());
+        if !is_activated && !Bug::UnreadLogIsIgnored.is_planted() {
+            self.exit(ExitReason::MustReadAgain);
+        }
+    }
+
     pub(super) fn as_founder(
         &mut self,
         answer: impl FnOnce(&mut FoundingNode) -> AdminReply,

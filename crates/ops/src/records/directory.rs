@@ -2,8 +2,8 @@
 
 use crate::cell::Cell;
 use crate::files::document::{Document, create_dir, exists, list_documents};
+use crate::records::floor_records;
 use crate::records::receipts::Receipts;
-use crate::records::{floor_records, unreadable};
 use anyhow::{Context, Result};
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::activation::Activation;
@@ -124,7 +124,7 @@ pub fn write(cell: &Cell, change: DirectoryChange) -> Result<()> {
                         .with_context(|| format!("cannot remove {path:?}"))?;
                 }
             }
-            unreadable::forget(cell)
+            Ok(())
         }
     }
 }

@@ -17,5 +17,4 @@ pub(crate) mod receipts;
 pub mod register;
 pub mod tags;
 pub mod unanswered;
-pub(crate) mod unreadable;
 pub(crate) mod withdrawals;

@@ -91,7 +91,7 @@ pub fn install_with(
         }
     }
     check_last_order(cell)?;
-    saved_plan::check(mesh, cell, accepts_loss)?;
+    saved_plan::check(mesh, cell, accepts_loss, timeout)?;
     let mut workstation = CellWorkstation { cell, signer, signing_key, timeout };
     let installed = tallyguard_succession::install(&mut workstation)
         .map_err(|error| name_overtaken_plan(cell, error))?;

@@ -3,7 +3,7 @@
 use crate::asking::latest;
 use crate::cell::Cell;
 use crate::files::document::Document;
-use crate::records::{directory, floor_records, unreadable};
+use crate::records::{directory, floor_records};
 use crate::succession::founding::enrolled_seat;
 use crate::succession::lost_orders;
 use crate::succession::offers::{fetch_logs, offers_of, present_offers};
@@ -37,16 +37,11 @@ pub struct Survey {
     /// The earlier successors whose own logs are there.
     started: Vec<CellId>,
     objections: Vec<Objection>,
-    /// If the cell could go back from the identity that was surveyed, each seat that made an offer.
-    heard: Vec<(CellId, SeatId)>,
 }
 
 impl Survey {
     /// Notes what the logs have shown against earlier plans, since they may go off offer.
     pub fn keep_objections(&self, cell: &Cell) -> Result<()> {
-        for &(successor, seat) in &self.heard {
-            unreadable::note(cell, successor, seat, self.logs.iter().any(|it| it.on_seat == seat))?;
-        }
         directory::keep_objections(cell, &self.objections)
     }
 }
@@ -279,38 +274,17 @@ pub fn survey(
             if directory.source_before(old.id()).is_some() =>
         {
             Some(format!(
-                "If no quorum of the holders has confirmed this identity, `--abandon {}` goes back to the \
-             logs that it was planned from. If one has, have every holder run `root report`.",
+                "First check that every seat's disk is mounted. Then, if no quorum of the holders has \
+                 confirmed this identity, `--abandon {}` goes back to the logs that it was planned from. \
+                 If one has, have every holder run `root report`.",
                 old.id()
             ))
         }
         _ => drafted.doubted.map(advise_on_a_doubted_revocation),
     };
-    let is_readable = |&id: &CellId| {
-        let is_torn = |it: &SeatOffer| {
-            !it.offer().logs.is_empty() && unreadable::is_noted(cell, id, it.seat())
-        };
-        let sound = Vec::from_iter(offers.iter().filter(|it| !is_torn(it)));
-        directory.started(old, &sound).any(|it| it.id() == id)
-    };
-    let mut started =
-        Vec::from_iter(directory.started(old, &Vec::from_iter(&offers)).map(|it| it.id()));
-    started
-        .retain(|id| !(options.accept_damage && options.abandon.contains(id)) || is_readable(id));
-    let can_go_back = directory.source_before(old.id()).is_some();
-    let heard = offers.iter().filter(|_| can_go_back).map(|it| (old.id(), it.seat())).collect();
+    let started = directory.started(old, &Vec::from_iter(&offers)).map(|it| it.id()).collect();
     let objections = directory.objections_from(old, &offers);
-    Survey {
-        logs: logs.collect(),
-        absent,
-        warnings,
-        plan,
-        advice,
-        opened,
-        started,
-        objections,
-        heard,
-    }
+    Survey { logs: logs.collect(), absent, warnings, plan, advice, opened, started, objections }
 }
 
 /// Only the operator knows if the order was meant: whatever says that it is void, a thief can forge.

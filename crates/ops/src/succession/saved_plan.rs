@@ -2,13 +2,18 @@
 
 use super::founding::enrolled_seat;
 use super::offers::present_offers;
-use crate::MeshDir;
 use crate::asking::gaps;
+use crate::asking::recovery::Statuses;
 use crate::cell::Cell;
 use crate::records::withdrawals;
 use crate::records::{directory, exported};
+use crate::waiting::retry;
+use crate::{MeshDir, Unavailable, unavailable};
 use anyhow::{Result, bail};
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
+use std::time::Duration;
+use tallyguard_protocol::cell::Seat;
 use tallyguard_protocol::founding::{OperatorRecords, VerifiedCharter};
 use tallyguard_protocol::ids::SeatId;
 use tallyguard_serve::logging::say;
@@ -55,7 +60,12 @@ pub(super) fn check_pending_floors(cell: &Cell, plan: &Proposal) -> Result<()> {
 
 /// Fails unless the saved plan stands. Once the holders have confirmed its successor there is no way
 /// back, so only then does it matter whether the operator `accepts_loss`.
-pub(super) fn check(mesh: &MeshDir, cell: &Cell, accepts_loss: bool) -> Result<()> {
+pub(super) fn check(
+    mesh: &MeshDir,
+    cell: &Cell,
+    accepts_loss: bool,
+    timeout: Duration,
+) -> Result<()> {
     let directory = directory::read(cell)?;
     // The installation refuses any other, and says why.
     let signed =
@@ -79,18 +89,57 @@ pub(super) fn check(mesh: &MeshDir, cell: &Cell, accepts_loss: bool) -> Result<(
         }
     }
     let seats = Vec::from_iter(cell.seats.iter().flat_map(|seat| enrolled_seat(mesh, seat)));
-    let offers = present_offers(cell, saved.old, &seats, &saved.records.without);
-    let late = directory.late_logs(saved.proposal, &offers, &saved.records.without);
-    let late = objectors(cell, &directory, saved.proposal, &late)?;
-    let finding =
-        format!("seats {late:?} offer logs that the plan lacks, so it may lose acked writes");
-    if late.is_empty() {
-        return Ok(());
-    } else if is_confirmed && accepts_loss {
-        say(format_args!("WARNING: {finding}. Verify every volume of cell {}", cell.name));
-        return Ok(());
+    let weighed = retry(timeout, || late_seats(cell, &directory, &saved, &seats));
+    let overrides = is_confirmed && accepts_loss;
+    let finding = match weighed {
+        Ok(late) if late.is_empty() => return Ok(()),
+        Ok(late) => {
+            let finding = format!(
+                "seats {late:?} offer logs that the plan lacks, so it may lose acked writes"
+            );
+            // The flag may have been given for the plan's own damage, and this is news.
+            let known = directory.objectors(saved.proposal.charter.id());
+            if !overrides || late.iter().any(|seat| !known.contains(seat)) {
+                bail!("{finding}. {remedy}");
+            }
+            finding
+        }
+        Err(unheard) if !unheard.is::<Unavailable>() => return Err(unheard),
+        Err(unheard) if overrides => unheard.to_string(),
+        Err(unheard) => {
+            let way_on = match is_confirmed {
+                true => "activate the successor with `tallyguard recover --accept-damage`",
+                false => "run `tallyguard recover` with --without for that seat",
+            };
+            return Err(unavailable!(
+                "{unheard}. Start `tallyguard node --start recover` there, unless it is reading its \
+                 disk, and run this again. Only if a seat's disk is gone, {way_on}"
+            ));
+        }
+    };
+    say(format_args!("WARNING: {finding}. Verify every volume of cell {}", cell.name));
+    Ok(())
+}
+
+/// The plan's [`objectors`]. With none, it is unavailable while a seat that could be one is silent.
+fn late_seats(
+    cell: &Cell,
+    directory: &CellDirectory,
+    saved: &SavedPlan,
+    seats: &[Seat],
+) -> Result<Vec<SeatId>> {
+    let (plan, without) = (saved.proposal, &saved.records.without);
+    let offers = present_offers(cell, saved.old, seats, without);
+    let late = objectors(cell, directory, plan, &directory.late_logs(plan, &offers, without))?;
+    let statuses = LazyCell::new(|| Statuses::ask_even_if_slow(cell));
+    let unheard = plan.unheard_seats(&offers, |launch| statuses.runs(launch));
+    if late.is_empty() && !unheard.is_empty() {
+        return Err(unavailable!(
+            "seats {unheard:?} gave the plan no intact log, and their recovery nodes have stopped \
+             since, as they do when a log turns up"
+        ));
     }
-    bail!("{finding}. {remedy}")
+    Ok(late)
 }
 
 /// The logs may have lost any order, such as the one that restricted the cell.

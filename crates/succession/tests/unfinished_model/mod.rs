@@ -4,6 +4,8 @@
 //! old copy, a cut one or none, or is silent, or is named. Any number of runs may stop before one
 //! goes on from the successor, or plans from the old logs.
 
+mod late_disks;
+
 use super::{Disk, PLAIN, Ruin};
 use std::collections::BTreeSet;
 use tallyguard_protocol::founding::LaterIdentity;

@@ -71,6 +71,15 @@ impl World {
         }
     }
 
+    /// The node has taken part in its identity's activation, after which it deletes the old logs.
+    pub fn audit_has_read_its_logs(&mut self, id: NodeId) {
+        if self.nodes[id].holds_unread_logs {
+            self.violate_later(format!(
+                "node {id} is activated beside a log that no plan has read"
+            ));
+        }
+    }
+
     /// The node has been given its identity's secret.
     pub fn audit_admission(&mut self, id: NodeId) {
         let node = &self.nodes[id];

@@ -33,6 +33,8 @@ pub struct Process {
     pub first: Option<NodeId>,
     /// The operator has given up its identity, and does not know that it still runs.
     pub is_abandoned: bool,
+    /// It is a recovery node, and logs have turned up on its disk since it read that.
+    pub holds_unread_logs: bool,
     /// None once it is dead.
     pub core: Option<Box<Node<Ticket>>>,
     pub identity: Option<CellId>,
@@ -176,6 +178,7 @@ impl World {
                 self.dial_all(id);
             }
             Output::Activated(activation) => {
+                self.audit_has_read_its_logs(id);
                 self.tell_programs_of_recovery(activation.unverified());
                 self.nodes[id].activation = Some(*activation);
             }
@@ -222,7 +225,7 @@ impl World {
                     ExitReason::Replaced => self.audit_dismissal(id),
                     ExitReason::Halted => self.audit_halt(id),
                     ExitReason::MakesWay => self.reach(Hard::MadeWay),
-                    ExitReason::NotNeeded => {}
+                    ExitReason::NotNeeded | ExitReason::MustReadAgain => {}
                 }
                 self.stop_node(id);
             }

@@ -3,10 +3,11 @@
 use super::Mishap;
 use crate::hard::Hard;
 use crate::mesh::{NodeId, Place, Process};
+use crate::rng::SeededRng;
 use crate::world::World;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tallyguard_mesh::{ReplayedLog, Start};
+use tallyguard_mesh::{Node, ReplayedLog, Start};
 use tallyguard_protocol::founding::{Charter, LaterIdentity};
 use tallyguard_protocol::ids::{CellId, MemberId, SeatId};
 
@@ -162,6 +163,30 @@ impl World {
             nodes.push((seat, self.run_core(place, peer, core.with_later_identities(later))));
         }
         nodes
+    }
+
+    /// A disk that seemed empty may only have been mounted late: before the signed plan is sent, or
+    /// while the holders confirm it.
+    pub(super) fn maybe_mount_late(&mut self, nodes: &[(usize, NodeId)], attempt: &Attempt) {
+        // The choice draws on no generator that the rest of the run uses.
+        let mut rng = SeededRng::new(self.now.as_nanos() as u64);
+        for &(_, id) in nodes {
+            let place = self.nodes[id].place;
+            let was_hidden = attempt.lies.get(&place.machine) == Some(&Lie::Empty);
+            if !was_hidden || attempt.is_pooled || self.logs_on(place).next().is_none() {
+                continue;
+            }
+            let mount = move |world: &mut Self| {
+                if world.cells[place.cell].in_operators_hands && world.nodes[id].is_alive() {
+                    world.reach(Hard::DiskMountedLate);
+                    world.nodes[id].holds_unread_logs = true;
+                    world.feed(id, Node::note_unread_log);
+                }
+            };
+            if rng.chance(0.5) {
+                self.after(rng.up_to(20 * (self.plan.hop + self.plan.sync)), mount);
+            }
+        }
     }
 
     /// The identities after `old` that have left files on `disk`, unless its host hides them.

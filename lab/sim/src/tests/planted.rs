@@ -170,6 +170,11 @@ fn deleting_logs_before_the_activation_is_caught() {
 }
 
 #[test]
+fn a_recovery_node_that_ignores_a_late_log_is_caught() {
+    is_caught(Bug::UnreadLogIsIgnored, "a log that no plan has read");
+}
+
+#[test]
 fn a_plan_that_takes_retired_machines_at_their_word_is_caught() {
     is_caught_by_the_harsh_operator(Bug::PlanTrustsAnyMachine, "stale answer");
 }

@@ -13,6 +13,7 @@ mod following;
 mod halts;
 mod holders;
 mod kept_plans;
+mod late_disks;
 mod late_logs;
 mod links;
 mod logs;

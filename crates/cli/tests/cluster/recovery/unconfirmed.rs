@@ -2,6 +2,7 @@
 
 use super::cut_off::Step;
 use super::late_logs::with_two_old_disks;
+use super::marks::exchange;
 use super::{assert_kept, load, three_nodes};
 use crate::support::{Local, TIMEOUT, Written, eventually};
 use std::fs;
@@ -173,7 +174,7 @@ fn an_old_directory_goes_on_to_one_whose_founders_have_been_replaced() {
 
 /// Only a node that has the successor's charter can tell that a file which is not empty holds no log.
 #[test]
-fn damage_is_accepted_in_place_of_a_successor_only_once_its_files_are_shown_to_be_torn() {
+fn damage_is_accepted_in_place_of_a_successor_only_once_its_files_are_removed() {
     for is_torn in [true, false] {
         let (mesh, ..) = with_two_old_disks();
         mesh.read_logs_on(0..3);
@@ -191,12 +192,24 @@ fn damage_is_accepted_in_place_of_a_successor_only_once_its_files_are_shown_to_b
         round(&abandon).fails(1, "--go-on-from");
         round(&format!("--go-on-from {id} --timeout 1")).fails(1, "has gone on to");
         assert_eq!(round("--accept-damage").stderr.contains("--abandon"), is_torn);
+        let said = fs::read_to_string(&mesh.nodes()[0].log).unwrap();
+        assert_eq!(said.contains("hold no readable log"), is_torn);
+
+        // A run that finds the disk not mounted leaves no verdict on its files.
+        let aside = mesh.scratch("aside");
+        fs::create_dir(&aside).unwrap();
+        mesh.cut_power();
+        exchange(&mesh.disk(0), &aside);
+        round("--accept-damage").fails(1, "--abandon");
+        mesh.cut_power();
+        exchange(&mesh.disk(0), &aside);
+
         round(&format!("{abandon} --timeout 1")).fails(1, "has gone back to");
+        round(&abandon).fails(1, "No flag drops those while their files are there");
         if is_torn {
+            remove_logs(&mesh, 0, id);
             round(&abandon).ok();
             mesh.sign_and_apply();
-        } else {
-            round(&abandon).fails(1, "--go-on-from");
         }
     }
 }
