@@ -69,4 +69,4 @@ Either gives two cells that serve, against P29. Every founding shows the second 
 - The mark inside the charter. Nodes of 0.2 could not read it, and a founding that 0.3 signed would lack it.
 
 **Since 0.5.** The tools of 0.3 [may no longer be used](../oldest-release.md). Lost records are a limit that the threat model states.
-`known_issue_holders_who_have_lost_their_records_can_put_a_second_founding_to_use` shows it.
+`limit_holders_who_have_lost_their_records_can_put_a_second_founding_to_use` shows it.

@@ -29,4 +29,4 @@ planner and the holders' check through 2,304 sets of disks and flags instead.
 **Cost.** A flag, and a field that only such a proposal has. Holders who agree wrongly let a thief's log in.
 
 **That last cost has no fix.** The two histories under Cause give the same files, so a rule that refuses the thief also loses the honest cell for good. Without the flag the plan is refused, which is the safe default.
-`known_issue_signers_who_wrongly_call_a_revocation_withdrawn_let_a_forged_log_in`, in `crates/succession/tests/planning.rs`, shows it.
+`limit_signers_who_wrongly_call_a_revocation_withdrawn_let_a_forged_log_in`, in `crates/succession/tests/planning.rs`, shows it.

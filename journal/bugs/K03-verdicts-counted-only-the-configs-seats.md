@@ -34,4 +34,4 @@ It takes a config with none of the cell's seats, and removed nodes that were sta
 
 **The limit.** `CLOSED` now names the seats that it covers, and says that it holds only if the config lists every seat. One present seat in
 the config is enough for the cell to sign an answer. The threat model states the assumption. See [status verdicts](../status-verdicts.md).
-The expected failure is `known_issue_seats_that_no_node_in_reach_has_heard_of_are_overlooked`.
+Its test is `limit_seats_that_no_node_in_reach_has_heard_of_are_overlooked`.

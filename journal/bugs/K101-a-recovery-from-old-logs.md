@@ -1,6 +1,6 @@
 # A recovery from old or forged logs loses acked writes
 
-Status: open (no fix exists while a cell may be recovered)
+Status: a stated limit (no fix exists while a cell may be recovered)
 Found by: the design
 
 **How it shows.** Every disk is put back to one earlier moment, and the holders sign. What was acked since is lost, and an old copy of a volume boots. If the old nodes still run, the cell forks.
@@ -15,4 +15,4 @@ Opening neither is `--forbid-recovery`, which loses every volume at the first po
 **Rejected, on paper.** A key for each node's log, against forgery. The thief of a voter's machine still forges that voter's log, and one log of a later term wins. Requiring a majority to hold the chosen log
 would lose writes with honest disks, when one of the two that acked is gone.
 
-**Tests.** `known_issue_a_recovery_from_equally_old_disks_loses_acked_writes`, in `crates/cli/tests/cluster/recovery/marks.rs`, and the counterexamples in `crates/protocol/tests/log_choice_model`.
+**Tests.** `limit_a_recovery_from_equally_old_disks_loses_acked_writes`, in `crates/cli/tests/cluster/recovery/marks.rs`, and the counterexamples in `crates/protocol/tests/log_choice_model`.

@@ -1,6 +1,6 @@
 # A revocation missed a cell to which old tools had moved a volume
 
-Status: fixed for a cell that this release installs; three other ways stay open
+Status: fixed for a cell that this release installs; three other ways are stated limits
 Found by: the model of many cells, and then the tester of the operator's tools
 
 **How it showed.** A third cell was installed while the second was down. Release 0.4's tools moved a volume there, the first cell was lost, and an older directory revoked the machine with exit 0.

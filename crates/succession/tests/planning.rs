@@ -277,11 +277,17 @@ fn the_signers_may_agree_that_a_revocation_is_void_if_its_machine_is_the_only_wi
 
 /// Seats 0 and 2 committed the revocation, and a thief of seat 1's machine has forged its log.
 #[test]
-#[should_panic(expected = "the thief's log is chosen")]
-fn known_issue_signers_who_wrongly_call_a_revocation_withdrawn_let_a_forged_log_in() {
+fn limit_signers_who_wrongly_call_a_revocation_withdrawn_let_a_forged_log_in() {
     let ruin = Ruin::new();
     let options = PlanOptions { cleared: [ruin.machine(1)].into(), ..without_the_last() };
-    assert!(ruin.plan(&[DEPOSED, WENT_ON], options).is_err(), "the thief's log is chosen");
+    assert_eq!(
+        ruin.plan(&[DEPOSED, WENT_ON], without_the_last()).err(),
+        Some(DraftError::Revoked(1))
+    );
+    let charter = ruin.plan(&[DEPOSED, WENT_ON], options).unwrap().charter;
+    let thief = ruin.old.body.founders[1].member;
+    assert_eq!(charter.body.recovery.as_ref().unwrap().chosen.member, thief);
+    assert!(!charter.floors().revoked.contains(&ruin.machine(1)));
 }
 
 /// Every two or three disks out of these, with every set of cleared machines.

@@ -218,13 +218,15 @@ fn with_only_removed_seats_listed() -> (Local, String) {
 }
 
 #[test]
-#[should_panic(expected = "a serving cell is called closed")]
-fn known_issue_seats_that_no_node_in_reach_has_heard_of_are_overlooked() {
+fn limit_seats_that_no_node_in_reach_has_heard_of_are_overlooked() {
     let (mesh, _) = with_only_removed_seats_listed();
     let status = mesh.status_when("the nodes answer", |it| {
         it["cells"][0]["reason"].to_string().contains("[0, 1, 2] started anew, with no state")
     });
-    assert_ne!(status["cells"][0]["verdict"], "closed", "a serving cell is called closed");
+    assert_eq!(status["cells"][0]["verdict"], "closed");
+    eventually("the cell serves all the same", || {
+        mesh.local.nodes()[3].status(TIMEOUT).ok().filter(|it| it.condition == Condition::Open)
+    });
 }
 
 #[test]

@@ -120,9 +120,8 @@ fn a_plan_waits_for_a_seat_that_gave_it_no_log_and_has_fallen_silent() {
     assert!(said.contains(waits), "{said}");
 }
 
-/// The limit of `--accept-damage`: a disk that stays away is taken for lost.
 #[test]
-fn accepted_damage_loses_the_writes_on_a_disk_that_stays_away() {
+fn limit_accepted_damage_loses_the_writes_on_a_disk_that_stays_away() {
     let (mesh, ..) = with_a_disk_aside();
     open_without_the_writes(&mesh);
     mesh.finish([1, 3]);

@@ -115,8 +115,7 @@ fn the_signers_are_told_that_an_end_may_be_lost_with_no_witness() {
 }
 
 #[test]
-#[should_panic(expected = "the recovery has lost a volume")]
-fn known_issue_a_recovery_from_equally_old_disks_loses_acked_writes() {
+fn limit_a_recovery_from_equally_old_disks_loses_acked_writes() {
     let mesh = three_nodes();
     (0..3).for_each(|seat| freeze(mesh.node_pid(seat)));
     let copies = mesh.copy_disks();
@@ -124,9 +123,8 @@ fn known_issue_a_recovery_from_equally_old_disks_loses_acked_writes() {
     mesh.kv("a", &mesh.scratch("a")).booted().put("key", "value");
     mesh.cut_power();
     mesh.restore_disks(&copies, 0..3);
-    let planned = mesh.plan().json();
-    assert!(
-        planned["ok"] == false || planned["plan"]["volumes"] == 1,
-        "the recovery has lost a volume"
-    );
+    assert_eq!(mesh.plan().ok().json()["plan"]["volumes"], 0);
+    mesh.sign_and_apply();
+    mesh.kv("a", &mesh.scratch("a")).refused("mesh_behind", 5);
+    assert_eq!(mesh.kv("a", &mesh.scratch("empty")).booted().get("key"), None);
 }

@@ -211,11 +211,14 @@ fn holders_who_have_lost_their_records_are_told_what_they_vouch_for() {
 }
 
 #[test]
-#[should_panic(expected = "a quorum has enrolled with both foundings")]
-fn known_issue_holders_who_have_lost_their_records_can_put_a_second_founding_to_use() {
+fn limit_holders_who_have_lost_their_records_can_put_a_second_founding_to_use() {
     let mut operator = abandon_a_founding(SIGN_ELSEWHERE, false);
     operator.shell(&format!("{}; {}; {}", enrol(1, ""), enrol(2, ""), install(LAPTOP)));
     operator.shell("rm offline/root-[12].key.record; roots_sign old/cells/second/founding.json");
-    let said = operator.shell(&format!("{} && {} || echo refused", enrol(1, OLD), enrol(2, OLD)));
-    assert!(said.ends_with("refused\n"), "a quorum has enrolled with both foundings");
+    operator.shell(&format!("{}; {}", enrol(1, OLD), enrol(2, OLD)));
+    let [true_cell, twin] = ["mesh", "old"].map(|dir| {
+        assert_eq!(operator.shell(&format!("ls {dir}/cells/second/enrolled-* | wc -l")), "2\n");
+        operator.shell(&format!("cat {dir}/cells/second/charter.json"))
+    });
+    assert_ne!(true_cell, twin);
 }

@@ -224,6 +224,7 @@ fn the_signers_are_told_that_the_next_cell_lacks_what_only_an_unmerged_copy_know
     // To whoever drafts it, and to each of the two holders.
     assert_eq!(printed.matches("SERVES whatever was revoked").count(), 3, "{printed}");
     assert_says(&printed, &["It starts with no floor and no revoked machine"]);
+    assert_eq!(operator.status()["cells"][0]["view"]["revoked_machines"], serde_json::json!([]));
 
     // A late merge leaves a warning, until the order has been given.
     operator.shell("mv other/cells/{main,lost}; tallyguard config merge other --trust --yes");
