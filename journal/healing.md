@@ -41,3 +41,6 @@ A healing removes the old files by name. If somebody has moved another volume's 
 One seed in eight of the simulator hides files, or flips their bytes, under running programs. If a program ends before it has healed, its host undoes the
 damage, and the volume must boot as ever. So no excuse for a lost volume was needed. Four planted bugs are caught: a healing with no confirmation, one that
 removes the old files first, an ack before they are gone, and a close that reads nothing.
+
+Two of the first 14,400 seeds failed. In 3076 a `destroy` cut a healing short, and so released acks beside the damaged files. It now does that only if no
+write waits. In 6356 the judge was wrong: a fenced instance saw its successor's damaged header, and rightly took it for another volume's file.

@@ -79,8 +79,8 @@ impl ServingStore {
             let ownership = &mut bare.ownership;
             ownership.heals_before_closing = ownership.course == Course::Close;
             // Files that are about to be removed need no healing, and there may be no room for one.
-            if ownership.course == Course::Destroy && ownership.acked() >= ownership.taken {
-                ownership.held_after = None;
+            let is_answered = ownership.held_after.unwrap_or(ownership.acked()) >= ownership.taken;
+            if ownership.course == Course::Destroy && is_answered {
                 if ownership.watermarks.destroyed && self.log.disk_is_idle() {
                     self.log.remove_all(&mut bare.outputs);
                 }

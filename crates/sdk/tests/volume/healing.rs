@@ -192,6 +192,20 @@ fn a_volume_with_no_room_to_heal_can_be_destroyed() {
 }
 
 #[test]
+fn a_write_before_a_destroy_is_acked_only_once_the_damaged_files_are_gone() {
+    let mut rig = Rig::new(0);
+    let owner = rig.boot(0).unwrap();
+    rig.put(owner, "a", "1").unwrap();
+    let damaged = *rig.files(0).0.keys().next().unwrap();
+    find_damage(&mut rig, owner);
+    let write = rig.start_put(owner, "b", "2");
+    let destroy = rig.instance(owner).destroy().unwrap();
+    rig.wait(owner, write).unwrap();
+    assert!(!rig.files(0).0.contains_key(&damaged));
+    rig.wait(owner, destroy).unwrap();
+}
+
+#[test]
 fn a_failed_sync_ends_an_owner_that_heals() {
     let (mut rig, owner) = bereft();
     find_damage(&mut rig, owner);

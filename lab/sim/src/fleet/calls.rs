@@ -150,6 +150,10 @@ impl World {
                 self.reach(Hard::Fenced);
                 true
             }
+            // Its first write looks for another volume's files, and a successor's damaged one is alike.
+            Code::Corrupt if has_booted => {
+                self.volumes[volume].owner != Some(id) && self.disk(id).has_flaws()
+            }
             Code::Missing | Code::Stale | Code::Forked | Code::Corrupt => {
                 self.reach(Hard::BootRefused);
                 !has_true_disk && !has_booted
