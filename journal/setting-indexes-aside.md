@@ -42,7 +42,8 @@ A rebuild is one transaction. In place it needs no spare room, but may overwrite
 | Empty it, commit, and fill it | Needs no room, but a crash or a full volume leaves an empty index, which a backup would carry to a SQLite that trusts it. |
 | **Fill a new tree, then free the old one** | Chosen. Appended and freed pages do not count towards the limit. It needs room for both. |
 
-So a table of 100 MiB with a wrong index of 80 MiB, which 0.6 mended, now needs `DROP INDEX` and `CREATE INDEX` by hand. So may a large one under `auto_vacuum = FULL`, which moves the new tree into the hole.
+So a table of 100 MiB with a wrong index of 80 MiB, which 0.6 mended, now needs `DROP INDEX` and `CREATE INDEX` by hand. So does a large one under `auto_vacuum = FULL`, which moves the new tree into the hole.
+On real processes, an index of 72,000 entries of 900 bytes was set aside in that mode, and rebuilt with `auto_vacuum` off or incremental, and with pages of 1 KiB.
 
 ## What 0.5 and 0.6 stored
 

@@ -11,5 +11,5 @@ and a query found one. A foreign key's lookup used such an index too.
 
 **Fix.** [The index is set aside](../setting-indexes-aside.md) in the connection's schema, which all of that code reads. A database that 0.6 has mended is checked again, so an inherited index is found.
 
-**Tests.** `nor_does_one_that_sqlite_would_make_tree_by_tree`, `no_statement_opens_it_or_outdates_it` and `what_release_0_6_left_of_its_repairs_opens_whole`,
+**Tests.** `a_bulk_copy_of_its_table_does_not_inherit_it`, `no_statement_opens_it_or_outdates_it` and `what_release_0_6_left_of_its_repairs_opens_whole`,
 in `crates/sqlite/tests/sealed/set_aside.rs`.

@@ -113,7 +113,7 @@ fn no_statement_opens_it_or_outdates_it() {
 }
 
 #[test]
-fn a_copy_of_its_table_does_not_inherit_it() {
+fn its_table_can_be_replaced_by_a_copy_without_the_duplicates() {
     for (unique, begin) in UNIQUE.into_iter().flat_map(|it| [(it, "SELECT 1"), (it, "BEGIN")]) {
         for (conflict, rows) in [("IGNORE", "a b"), ("REPLACE", "A b")] {
             let launch = restored(&with_duplicates(unique, ""));
@@ -134,7 +134,7 @@ fn a_copy_of_its_table_does_not_inherit_it() {
 }
 
 #[test]
-fn nor_does_one_that_sqlite_would_make_tree_by_tree() {
+fn a_bulk_copy_of_its_table_does_not_inherit_it() {
     let table = |name| {
         format!("CREATE TABLE {name} (v); CREATE UNIQUE INDEX of_{name} ON {name} (upper(v))")
     };
