@@ -16,6 +16,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [The disk as a witness](disk-as-witness.md) | How does a program notice that the mesh has lost writes, with no false alarm? |
 | | [Taking over from a busy owner](busy-takeover.md) | How does a claim win against an owner that never stops writing? |
 | | [Damage under an owner](damage-under-an-owner.md) | How does an owner notice a write to a log that it is writing too? |
+| | [A writer that hashes](bare-writer.md) | How does the SDK know which of a bare program's bytes it acks? |
 | | [Healing a volume from memory](healing.md) | What does an owner do when its files are damaged? |
 | | [Foreign keys in SQLAlchemy](foreign-keys-in-sqlalchemy.md) | How long does a migration's `OFF` last? |
 | | [How a failed transaction of savepoints ends](failed-savepoints.md) | Which `RELEASE` is the last, if a program may repeat one? |

@@ -22,3 +22,5 @@ No promise against a hostile host does, since it can forge any notice. With one 
 A missing notice always gives the older, more careful behaviour. That is what happens beside a launch of 0.5, and across machines on a network file system.
 
 The kernel keeps a directory's locks in one list, so an instance posts only a few hundred notices for a state.
+
+Since release 0.7 a log's end is no notice, and a log cannot lose its lock: see [the writer that hashes](bare-writer.md).

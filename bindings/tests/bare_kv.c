@@ -59,12 +59,12 @@ static tg_code store(const char *next, uint64_t *counter) {
     tg_draft *draft;
     tg_synced *synced;
     tg_bytes sealed = {0};
-    int file;
+    tg_writer *file = NULL;
     if (tg_draft_begin(owner, &draft, NULL, &error)) return error.code;
     tg_code code = tg_key_seal(sealing_key, next, strlen(next), &sealed, &error);
-    if (!code) code = tg_draft_replace(draft, "pairs", &file, &error);
-    if (!code && (write(file, sealed.data, sealed.length) != (ssize_t)sealed.length || close(file)))
-        abort();
+    if (!code) code = tg_writer_replace(draft, "pairs", &file, &error);
+    if (!code) code = tg_writer_write(file, sealed.data, sealed.length, &error);
+    tg_writer_free(file);
     if (!code) code = tg_draft_sync(draft, next, strlen(next), &synced, &error);
     tg_bytes_free(&sealed);
     tg_draft_free(draft);

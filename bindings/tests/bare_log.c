@@ -1,12 +1,12 @@
 /* The sample program `kv` on the bare API, for puts of new keys. Each launch makes one log, appends
- * a page with all the pairs for each write, and includes that log in its later drafts. Like many a
- * log library it syncs each append itself, and tries again if that fails. It seals nothing. */
+ * a page with all the pairs for each write, and includes that log in its later drafts. It seals
+ * nothing. */
 
 #include "kv_lines.h"
 
 static tg_owner *owner;
 static char state[1024];
-static int log_file = -1;
+static tg_writer *log_file;
 
 static int load(tg_head *head, void *unused, tg_error *failure) {
     (void)unused;
@@ -29,10 +29,9 @@ static tg_code append(uint64_t *counter) {
     tg_draft *draft;
     tg_synced *synced;
     if (tg_draft_begin(owner, &draft, NULL, &error)) return error.code;
-    bool is_new = log_file < 0;
-    if (is_new && tg_draft_create(draft, "log", &log_file, &error)) return error.code;
-    if (write(log_file, state, sizeof state) != sizeof state) abort();
-    while (fdatasync(log_file) != 0) continue;
+    bool is_new = !log_file;
+    if (is_new && tg_writer_create(draft, "log", &log_file, &error)) return error.code;
+    if (tg_writer_write(log_file, state, sizeof state, &error)) return error.code;
     if (!is_new && tg_draft_include(draft, log_file, &error)) return error.code;
     if (tg_draft_sync(draft, state, sizeof state, &synced, &error)) return error.code;
     return tg_advance(synced, counter, &error);

@@ -1,5 +1,6 @@
 /* Checks the C interface from inside an enclave. Its argument names the part to run. */
 #define _POSIX_C_SOURCE 200809L
+#include <errno.h>
 #include <poll.h>
 #include <signal.h>
 #include <unistd.h>
@@ -300,9 +301,9 @@ static void bare(void) {
     tg_bytes sealed;
     tg_file files[2];
     size_t file_count;
-    uint64_t drafted, acked;
+    uint64_t drafted, acked, length;
     uint8_t count = 0;
-    int file;
+    tg_writer *file, *abandoned;
     BAD(tg_bare_open(NULL, NULL, &owner, &error));
     if (tg_bare_open(load_count, &count, &owner, &error)) {
         puts(error.name);
@@ -314,20 +315,35 @@ static void bare(void) {
     FAILS(TG_TOO_LARGE, tg_key_seal(key, &count, (size_t)1 << 36, &sealed, &error));
     OK(tg_key_seal(key, &count, 1, &sealed, &error));
     OK(tg_draft_begin(owner, &draft, &drafted, &error));
-    BAD(tg_draft_create(draft, "../count", &file, &error));
-    BAD(tg_draft_include(draft, -1, &error));
-    BAD(tg_draft_include(draft, 9999, &error));
-    OK(tg_draft_replace(draft, "count", &file, &error));
-    CHECK(write(file, sealed.data, sealed.length) == (ssize_t)sealed.length && !close(file));
+    BAD(tg_writer_create(draft, "../count", &file, &error));
+    BAD(tg_writer_create(draft, "count", NULL, &error));
+    BAD(tg_draft_include(draft, NULL, &error));
+    BAD(tg_draft_include(draft, (tg_writer *)key, &error));
+    OK(tg_writer_replace(draft, "count", &file, &error));
+    BAD(tg_writer_write(file, NULL, 1, &error));
+    OK(tg_writer_write(file, "a first try", 11, &error));
+    OK(tg_writer_take_back(file, &error));
+    FAILS(TG_IO, tg_writer_reserve(file, INT64_MAX, &error));
+    CHECK(!error.fatal && (errno == EFBIG || errno == ENOSPC));
+    OK(tg_writer_reserve(file, 4096, &error));
+    OK(tg_writer_write(file, sealed.data, sealed.length, &error));
     BAD(tg_advance((tg_synced *)draft, NULL, &error));
     OK(tg_draft_sync(draft, &count, 1, &synced, &error));
-    BAD(tg_draft_create(draft, "late", &file, &error));
+    BAD(tg_writer_create(draft, "late", &abandoned, &error));
     OK(tg_advance(synced, &acked, &error));
     BAD(tg_advance(synced, NULL, &error));
 
     OK(tg_draft_begin(owner, &draft, NULL, &error));
-    OK(tg_draft_create(draft, "abandoned", &file, &error));
+    OK(tg_writer_create(draft, "abandoned", &abandoned, &error));
+    OK(tg_draft_include(draft, file, &error));
+    OK(tg_writer_write(file, "abandoned", 9, &error));
     tg_draft_free(draft);
+    tg_writer_free(abandoned);
+    OK(tg_writer_take_back(file, &error));
+    OK(tg_writer_length(file, &length, &error));
+    CHECK(length == sealed.length);
+    tg_writer_free(file);
+    BAD(tg_writer_write(file, "late", 4, &error));
     BAD(tg_owner_files(owner, NULL, 2, &file_count, &error));
     OK(tg_owner_files(owner, files, 2, &file_count, &error));
     CHECK(acked == drafted && file_count == 1 && files[0].counter == acked);

@@ -103,7 +103,7 @@ class Site:
 def program(request: pytest.FixtureRequest, mesh: Mesh) -> Path:
     source, out = HERE / f"{request.param}.c", mesh.folder / f"failing-{request.param}"
     # On the bare API, each state then keeps the files of those before it.
-    return build_c(source, out, FAILING_DISK, "-Dtg_draft_replace=tg_draft_create")
+    return build_c(source, out, FAILING_DISK, "-Dtg_writer_replace=tg_writer_create")
 
 
 def test_no_failed_sync_loses_an_acked_write(mesh: Mesh, program: Path, volume: str) -> None:

@@ -1,6 +1,8 @@
 """The Python package, from its wheel, in real enclaves."""
 
 import json
+import mmap
+import os
 import random
 import subprocess
 import sys
@@ -208,6 +210,58 @@ def test_the_bare_api_keeps_a_log_that_grows(launch: Launch) -> None:
     assert python("draft.assume_durable('').advance()", "owner.files()") == []
     python.run("owner.destroy()")
     assert launch().failure(*BARE, OPEN_BARE)["code"] == "destroyed"
+
+
+def test_a_bare_writer_is_a_file_that_only_appends(launch: Launch) -> None:
+    python = launch().run(*BARE, OPEN_BARE, "import array, gzip, io", "draft = owner.draft()")
+    python.run("with gzip.open(draft.create('zipped'), 'wt') as text: text.write('words')")
+    python.run("log = draft.create('log')", "log.reserve(1 << 20)")
+    assert python("log.write(array.array('H', [0x6161])), log.write(b''), log.tell()") == (2, 0, 2)
+    python.run("born = draft.sync('').advance()", "log.write(b'taken back')", "log.take_back()")
+    for call, error in (
+        ("log.write('text')", "TypeError"),
+        ("log.fileno()", "UnsupportedOperation"),
+        ("log.seek(0)", "UnsupportedOperation"),
+        ("log.truncate(0)", "UnsupportedOperation"),
+        ("log.reserve(-1)", "OverflowError"),
+        ("owner.draft().include(io.BufferedWriter(owner.draft().create('x')))", "TypeError"),
+    ):
+        assert python.failure(call)["error"] == error
+    python.run("draft = owner.draft()", "draft.include(log)", "log.write(b'b')", "log.close()")
+    assert python.failure("log.write(b'late')")["error"] == "ValueError"
+    python.run("draft.sync('').advance()")
+    assert python("owner.open_file(born, 'log').read()") == b"aab"
+    assert python("gzip.decompress(owner.open_file(born, 'zipped').read())") == b"words"
+
+
+def test_a_bare_write_that_the_disk_refuses_appends_nothing(launch: Launch) -> None:
+    python = launch().run(*BARE, OPEN_BARE, "import errno, resource", "draft = owner.draft()")
+    python.run(
+        "log = draft.create('log'); log.write(b'fits')",
+        "resource.setrlimit(resource.RLIMIT_FSIZE, (5000, 5000))",
+        "try: log.write(bytes(6000))",
+        "except OSError as error: refusal = errno.errorcode[error.errno]",
+    )
+    assert python("refusal, log.tell()") == ("EFBIG", 4)
+    assert python("owner.open_file(draft.sync('').advance(), 'log').read()") == b"fits"
+
+
+@pytest.mark.parametrize("route", ["write", "mapping", "truncate"])
+def test_no_bare_state_is_acked_with_bytes_that_its_writer_was_not_given(
+    mesh: Mesh, launch: Launch, volume: str, route: str
+) -> None:
+    python = launch().run(*BARE, OPEN_BARE, "stage(b'one').advance()", "draft = owner.draft()")
+    python.run("draft.replace('state').write(owner.key('state').seal(b'two'))")
+    with (path := max((mesh.folder / volume).glob("*.state"))).open("r+b", buffering=0) as file:
+        if route == "write":
+            file.write(b"damage")
+        elif route == "mapping":
+            mmap.mmap(file.fileno(), 0)[:6] = b"damage"
+        else:
+            os.truncate(path, 5)
+        refused = python.failure("draft.sync(b'two').advance()")
+    assert (refused["code"], refused["fatal"], refused["in_doubt"]) == ("io", True, False)
+    assert launch().run(*BARE, OPEN_BARE)("state") == b"one"
 
 
 def test_no_number_is_cut_short_on_its_way_to_or_from_the_library(launch: Launch) -> None:

@@ -24,7 +24,7 @@ can still leave a file. Nothing shows the gaps of claims that 0.3 made and wrote
 Recording the live files in place of the gaps: a boot on an incomplete copy would then condemn an acked file.
 
 **What is left.** A stray in the gap of a claim that 0.3 made, and wrote past, is still listed.
-`known_issue_a_stray_stays_if_its_gap_was_never_recorded` in the same file shows it.
+`a_stray_stays_if_its_gap_was_never_recorded` in the same file asserts that limit.
 
 **Why no release can mend that.** Take an instance of 0.3 whose head is *h*. It syncs a file for state *h* + 1, and asks to advance.
 

@@ -1,6 +1,6 @@
 # Short records over a long one that was taken back end a bare instance
 
-Status: open
+Status: fixed
 
 Found by: a tester of the fix of J26. Release 0.3 does not have it, since it never compared a log's end.
 
@@ -21,3 +21,5 @@ after a program has overwritten its acked records by mistake, or wherever fanoti
 
 **Remembering the long record** fails too. The SDK could note what lies past the log's end when a draft begins, and take the part that the draft leaves unchanged for rubbish. But a program may
 append a body, begin a draft, and then fill in a header with its counter. Its file goes through the same bytes, and its body is data, which would go unchecked.
+
+**Since release 0.7.** A program cannot seek in [the writer that hashes](../bare-writer.md), and `take_back` cuts the long record off. The test is `short_records_may_follow_a_long_one_that_was_taken_back` in `crates/sdk/tests/bare/appends.rs`.

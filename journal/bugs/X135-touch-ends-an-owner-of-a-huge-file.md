@@ -10,6 +10,6 @@ Found by: the second tester of the fixes to boots and services. The fix of K108 
 
 **Fix.** Every file gets a hash when a launch first opens it. That also finds damage which keeps the file's date.
 
-**Test.** `an_owner_goes_on_when_an_earlier_launchs_huge_file_is_touched` in `crates/sdk/tests/damage/main.rs`.
+**Test.** `no_hole_is_read_by_a_boot_or_the_write_after_a_backup_by_hard_links` in `crates/sdk/tests/bare/damage.rs`.
 
 **Cost.** A file of any size is read through, even for a program that wants a little of it. A loader has to check every file anyway, so that at most doubles its reading.

@@ -1,6 +1,6 @@
 # A bare owner acked bytes that another process had damaged before their sync
 
-Status: partly fixed (open without fanotify, and for a process that keeps the file open for longer than the draft)
+Status: fixed
 
 Found by: the tester of the fixes to takeovers. It is in release 0.5.
 
@@ -18,3 +18,5 @@ A child that was given the open file opens nothing, so it may write.
 With `log`, the tester's script acks nothing, and still reports `corrupt`: its loader also hashes the append that was never acked.
 
 **What is left.** `known_issue_an_intruders_bytes_are_refused_without_fanotify_too` shows it. [Damage under an owner](../damage-under-an-owner.md#bytes-that-the-sdk-has-not-seen) says why no rule reaches it.
+
+**Since release 0.7.** [The writer that hashes](../bare-writer.md) needs no report, so nothing is left. The tests are in `crates/sdk/tests/intruders.rs`.

@@ -1,6 +1,6 @@
 # No successor boots beside an unlocked log with reserved room
 
-Status: partly fixed (open for an appender that posts no notice)
+Status: fixed, for an appender of release 0.7 or later
 
 Found by: the tester of the fixes to takeovers. It is what H36 leaves, and release 0.5 has it.
 
@@ -20,3 +20,5 @@ Found by: the tester of the fixes to takeovers. It is what H36 leaves, and relea
 
 **What is left.** An instance of 0.5 has no notice, nor has one that has closed its `Owner`, or that was fenced after an advance without the lock.
 `known_issue_an_unlocked_log_whose_owner_has_closed_keeps_no_successor_out` shows it.
+
+**Since release 0.7.** No program can unlock [the writer that hashes](../bare-writer.md). The test is `appends_keep_no_successor_out_though_their_owner_is_closed_or_fenced` in `crates/sdk/tests/bare/repairs.rs`.

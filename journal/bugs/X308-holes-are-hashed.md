@@ -10,7 +10,7 @@ Found by: the tester of the fixes to takeovers.
 
 **Fix.** A fingerprint counts the zeros at the start of each 64 KiB, and hashes the rest with its offset. So it can jump over a hole, and is the same for a copy that has none.
 
-**Test.** `no_hole_is_read_by_a_sync_a_boot_or_the_write_after_a_backup_by_hard_links` in `crates/sdk/tests/damage/main.rs`.
+**Test.** `no_hole_is_read_by_a_boot_or_the_write_after_a_backup_by_hard_links` in `crates/sdk/tests/bare/damage.rs`.
 
 **Rejected.** Sparing the read if the count of links has changed too. `cp -al` and then `cp -a` from a bad copy, a backup before a restore, would bring back X101.
 

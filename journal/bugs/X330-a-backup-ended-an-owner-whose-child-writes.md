@@ -1,6 +1,6 @@
 # A backup that only reads ended a bare owner whose child writes its log
 
-Status: fixed, but for `touch -m` between a write and its sync
+Status: fixed
 
 Found by: a tester of the last fixes. The fix of X303 caused it, and no release has it.
 
@@ -21,3 +21,5 @@ The kernel also reports `touch -m` as an open and a write.
 **What is left.** The kernel reports `touch -m` exactly as it does a write. Over unhashed bytes, to go on would be to ack damage too. `known_issue_an_owner_goes_on_when_the_date_of_unsynced_bytes_is_set` shows the stop.
 
 **What its tester tried.** Its script passes. The rule first caused X441.
+
+**Since release 0.7.** With [the writer that hashes](../bare-writer.md), only bytes count, and no child writes. The test is `a_backup_a_new_date_or_a_write_of_the_same_bytes_stops_nothing` in `crates/sdk/tests/intruders.rs`.

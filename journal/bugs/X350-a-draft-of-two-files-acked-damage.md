@@ -15,3 +15,5 @@ Found by: a tester of the last fixes. The fix of X330 caused it.
 **Cost.** None.
 
 **What its tester tried.** The first script, which passes while fanotify has a group free.
+
+**Since release 0.7.** The fix above is gone, and [the writer that hashes](../bare-writer.md) takes its place. The tests are in `crates/sdk/tests/intruders.rs`.

@@ -13,3 +13,5 @@ Found by: the tester of the fixes to damage. The fix of X330 caused it, and rele
 **Test.** `no_bytes_are_acked_that_an_intruder_wrote_before_their_sync_but_a_childs_are` in `crates/sdk/tests/damage/main.rs`.
 
 **Cost.** A plain `touch` opens for writing, so between a child's write and its sync it ends the owner.
+
+**Since release 0.7.** The fix above is gone, and [the writer that hashes](../bare-writer.md) takes its place. The tests are in `crates/sdk/tests/intruders.rs`.

@@ -1,6 +1,6 @@
 # With fanotify, a bare owner acked on after damage through a mapping, or beneath an overlay
 
-Status: fixed for a key-value volume, which heals. With one copy, damage that is not healed in time is a detected loss.
+Status: fixed. A key-value volume heals. With one copy, damage that is not healed in time is a detected loss.
 
 Found by: the tester of the fixes to damage. It is in release 0.5.
 
@@ -19,3 +19,6 @@ reading every log at every write would. And a key-value owner that did notice da
 
 **Release 0.7.** The promise to ack nothing after damage went, with fanotify and the first test above. A key-value owner [heals](../healing.md). A bare owner has no copy to heal from, so it ends
 once the cheap checks find the damage. `crates/cli/tests/cluster/healing.rs` plays the samples `kv` and `sql`, and the loss.
+
+A bare program's [writer](../bare-writer.md) looks at the change time before each of its own writes, so an open draft no longer hides damage. The test is
+`the_next_write_fails_after_damage_that_shows_but_not_after_a_write_that_changed_nothing` in `crates/sdk/tests/bare/damage.rs`.

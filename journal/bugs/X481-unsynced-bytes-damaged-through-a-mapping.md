@@ -1,6 +1,6 @@
 # Damage to unsynced bytes through a mapping, or by `truncate(2)`, is acked
 
-Status: open
+Status: fixed
 
 Found by: the second tester of the fixes to damage. It is a rest of X303, and release 0.5 has it.
 
@@ -11,3 +11,5 @@ Found by: the second tester of the fixes to damage. It is a rest of X303, and re
 **Test.** `known_issue_an_intruders_bytes_are_refused_if_they_came_through_a_mapping` in `crates/sdk/tests/damage/main.rs`.
 
 **Rejected, and not built.** Failing the sync on either report. A plain `touch` would then end a busy owner, and no child could write, though both worked in 0.5.
+
+**Since release 0.7.** With [the writer that hashes](../bare-writer.md), `sync` compares the file with what it was given, whatever the route. `nor_if_that_came_through_a_mapping` and `nor_if_they_were_cut_off_by_name` in `crates/sdk/tests/intruders.rs` replace the test above.

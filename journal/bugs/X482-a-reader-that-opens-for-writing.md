@@ -1,6 +1,6 @@
 # A reader that opens a file for writing ends an owner whose child writes
 
-Status: open, as a cost of the fixes of X303 and X441
+Status: fixed
 
 Found by: the second tester of the fixes to damage. Release 0.5 does not have it.
 
@@ -11,3 +11,5 @@ Found by: the second tester of the fixes to damage. Release 0.5 does not have it
 **Test.** `known_issue_a_child_may_write_beside_a_reader_that_opens_for_writing` in `crates/sdk/tests/damage/main.rs`.
 
 **What failed.** Going on after those reports, which was X441, and lost the volume.
+
+**Since release 0.7.** With [the writer that hashes](../bare-writer.md), only bytes count, and no child writes. The test is `a_backup_a_new_date_or_a_write_of_the_same_bytes_stops_nothing` in `crates/sdk/tests/intruders.rs`.

@@ -118,7 +118,7 @@ impl SealedFile {
             return Err(Error::BadRequest(format!("the file has only {whole} whole blocks")));
         }
         let mut draft = self.owner.draft()?;
-        let (mut blocks, mut offset) = (draft.create("blocks")?, 0);
+        let mut blocks = draft.create("blocks")?;
         done("create");
         for number in first_block.. {
             let mut block = Vec::with_capacity(BLOCK_BYTES as usize);
@@ -130,12 +130,11 @@ impl SealedFile {
             {
                 block.extend_from_slice(&self.block_at(old)?[block.len()..]);
             }
-            let sealed = self.key.seal(&block);
+            let (sealed, offset) = (self.key.seal(&block), blocks.length());
             blocks.write_all(&sealed)?;
             let (length, hash) = (sealed.len(), blake3::hash(&sealed).into());
             let place = Place { counter: draft.counter(), offset, length, hash };
             self.index.splice(number..self.index.len().min(number + 1), [place]);
-            offset += length as u64;
             done("first-block");
         }
         done("blocks");

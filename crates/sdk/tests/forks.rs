@@ -66,9 +66,11 @@ fn a_child_leaves_the_files_of_the_bare_api_alone() {
     let boot = || mesh.boot_bare("v", dir.path()).unwrap();
     let (owner, ()) = boot().open(|head| Ok((head.verify_empty()?, ()))).unwrap();
     let mut draft = owner.draft().unwrap();
-    draft.create("state").unwrap().write_all(b"kept").unwrap();
+    let mut file = draft.create("state").unwrap();
+    file.write_all(b"kept").unwrap();
     if is_child() {
         exit_after(|| {
+            assert!(file.write_all(b"more").is_err() && file.take_back().is_err());
             assert_refused(draft.create("other"));
             assert_refused(owner.draft());
             assert_refused(draft.sync(b"kept"));

@@ -113,6 +113,21 @@ def function(name: str, *parameters: Any) -> Callable[..., None]:
     return call
 
 
+def file_function(name: str, *parameters: Any) -> Callable[..., None]:
+    """Like `function`, but raises the disk's refusal as a file of Python's would."""
+    prototype = ctypes.CFUNCTYPE(c_int, *parameters, POINTER(RawError), use_errno=True)
+    raw = prototype((name, _library))
+
+    def call(*arguments: object) -> None:
+        error = RawError()
+        if raw(*arguments, error):
+            if error.name == b"io" and not error.fatal:
+                raise OSError(number := ctypes.get_errno(), os.strerror(number))
+            raise error.exception()
+
+    return call
+
+
 def ending(wait: Callable[..., None], handle: c_void_p) -> Error:
     """The error with which `wait` always returns."""
     try:

@@ -23,13 +23,15 @@ from ._library import (
     RawError,
     as_c_string,
     as_counter,
+    as_unsigned,
     ending,
+    file_function,
     function,
     releaser,
     sized,
 )
 
-__all__ = ["Draft", "Head", "Key", "Owner", "Synced"]
+__all__ = ["Draft", "Head", "Key", "Owner", "Synced", "Writer"]
 
 State = TypeVar("State")
 
@@ -61,24 +63,65 @@ _wait_ended = function("tg_owner_wait_ended", HANDLE)
 _close = function("tg_owner_close", HANDLE)
 _destroy = function("tg_owner_destroy", HANDLE)
 _begin = function("tg_draft_begin", HANDLE, POINTER(HANDLE), COUNTER)
-_create = function("tg_draft_create", HANDLE, c_char_p, POINTER(c_int))
-_replace = function("tg_draft_replace", HANDLE, c_char_p, POINTER(c_int))
-_include = function("tg_draft_include", HANDLE, c_int)
+_create = function("tg_writer_create", HANDLE, c_char_p, POINTER(HANDLE))
+_replace = function("tg_writer_replace", HANDLE, c_char_p, POINTER(HANDLE))
+_write = file_function("tg_writer_write", HANDLE, *DATA)
+_length = function("tg_writer_length", HANDLE, POINTER(c_uint64))
+_reserve = file_function("tg_writer_reserve", HANDLE, c_uint64)
+_take_back = file_function("tg_writer_take_back", HANDLE)
+_free_writer = releaser("tg_writer_free")
+_include = function("tg_draft_include", HANDLE, HANDLE)
 _retire = function("tg_draft_retire", HANDLE, c_uint64, c_char_p)
 _sync = function("tg_draft_sync", HANDLE, *DATA, POINTER(HANDLE))
 _assume_durable = function("tg_draft_assume_durable", HANDLE, *DATA, POINTER(HANDLE))
 _advance = function("tg_advance", HANDLE, COUNTER)
 
 
-class _Unbuffered(io.FileIO):
-    """Writes all that it is given. A child of `fork` would write a buffer again as it exits."""
+class Writer(io.RawIOBase):
+    """Appends to a file, and hashes what it appends. It has no buffer and no descriptor.
+
+    If the disk refuses a call, that raises `OSError`, and the instance goes on. Keep the writer
+    open for as long as later drafts are to include its file.
+    """
+
+    def __init__(self, handle: c_void_p) -> None:
+        self._handle = handle
+
+    def writable(self) -> bool:
+        return True
 
     def write(self, data: Any, /) -> int:
-        whole = memoryview(data)
-        rest = whole.cast("B") if whole.nbytes else memoryview(b"")
-        while rest:
-            rest = rest[super().write(rest) :]
-        return whole.nbytes
+        """Appends all of `data`, or else none of it."""
+        whole, length = sized(data if isinstance(data, bytes) else memoryview(data))
+        _write(self._open_handle(), whole, length)
+        return length
+
+    def tell(self) -> int:
+        """The file's length, which is where the next write goes."""
+        length = c_uint64()
+        _length(self._open_handle(), length)
+        return length.value
+
+    def reserve(self, size: int) -> None:
+        """Sets room aside on the disk for `size` more bytes. The file's length does not change."""
+        _reserve(self._open_handle(), as_unsigned(size, 64))
+
+    def take_back(self) -> None:
+        """Cuts off all that no state which was advanced to covers.
+
+        A draft that has synced any of those bytes can then not be advanced to.
+        """
+        _take_back(self._open_handle())
+
+    def close(self) -> None:
+        """The file stays, and a draft that has it still syncs it."""
+        super().close()
+        _free_writer(self._handle)
+
+    def _open_handle(self) -> c_void_p:
+        if self.closed:
+            raise ValueError("the writer is closed")
+        return self._handle
 
 
 class Key:
@@ -178,30 +221,33 @@ class Draft:
 
     def __init__(self, handle: c_void_p, counter: int) -> None:
         self._handle = handle
-        self._files: list[BinaryIO] = []
         self.counter = counter
         """No other state of the volume ever has it."""
         _free_with(self, "tg_draft_free", handle)
 
-    def create(self, label: str) -> BinaryIO:
+    def create(self, label: str) -> Writer:
         """Makes an empty file for this state. The host can read it, so seal what goes in."""
         return self._make(_create, label)
 
-    def replace(self, label: str) -> BinaryIO:
+    def replace(self, label: str) -> Writer:
         """Like `create`, and retires every earlier file with this label."""
         return self._make(_replace, label)
 
-    def include(self, file: BinaryIO) -> None:
+    def include(self, log: Writer) -> None:
         """Has `sync` cover a log that an earlier state created, and that this one appends to."""
-        _include(self._handle, file.fileno())
-        self._files.append(file)
+        if not isinstance(log, Writer):
+            raise TypeError(f"a draft includes a Writer, and not a {type(log).__name__}")
+        _include(self._handle, log._open_handle())
 
     def retire(self, counter: int, label: str) -> None:
         """Says that this state no longer needs a file. It is removed once this state is acked."""
         _retire(self._handle, as_counter(counter), as_c_string(label))
 
     def sync(self, state: Data) -> Synced:
-        """Flushes and syncs the files. `state` must cover every byte that a boot will believe."""
+        """Syncs and checks the files. `state` must cover every byte that a boot will believe.
+
+        Flush any buffer that you have put round a writer first.
+        """
         return self._finish(_sync, state)
 
     def assume_durable(self, state: Data) -> Synced:
@@ -212,16 +258,12 @@ class Draft:
         """
         return self._finish(_assume_durable, state)
 
-    def _make(self, make: Callable[..., None], label: str) -> BinaryIO:
-        descriptor = c_int()
-        make(self._handle, as_c_string(label), descriptor)
-        self._files.append(_Unbuffered(descriptor.value, "wb"))
-        return self._files[-1]
+    def _make(self, make: Callable[..., None], label: str) -> Writer:
+        handle = HANDLE()
+        make(self._handle, as_c_string(label), handle)
+        return Writer(handle)
 
     def _finish(self, finish: Callable[..., None], state: Data) -> Synced:
-        for file in self._files:
-            if not file.closed:
-                file.flush()
         handle = HANDLE()
         finish(self._handle, *sized(state), handle)
         return Synced(handle)

@@ -1,18 +1,16 @@
 //! One new state, from its first file to its ack.
 
-use super::give_descriptor;
 use super::owner::tg_owner;
 use crate::error::{CallFailure, report, tg_code, tg_error};
 use crate::handles::{self, Object, lock};
 use crate::memory::{bad_argument, bytes, give, place, text};
-use std::ffi::{c_char, c_int, c_void};
-use std::os::fd::BorrowedFd;
+use std::ffi::{c_char, c_void};
 use std::ptr::null_mut;
 use std::sync::Mutex;
 use tallyguard_sdk::Error;
 use tallyguard_sdk::bare::{Draft, Synced};
 
-/// A state that is being written. Sync it, or give it to tg_draft_free.
+/// A state that is being written. Give it files with tg_writer_create. Sync it, or give it to tg_draft_free.
 pub struct tg_draft(Mutex<Option<Draft>>);
 
 /// A state that is durable on the host's disk. Advance to it, or give it to tg_synced_free.
@@ -30,7 +28,7 @@ fn used_up() -> Error {
     bad_argument("another thread has used the handle up")
 }
 
-fn with_draft<T>(
+pub(super) fn with_draft<T>(
     draft: *mut tg_draft,
     change: impl FnOnce(&mut Draft) -> Result<T, Error>,
 ) -> Result<T, Error> {
@@ -58,59 +56,6 @@ pub unsafe extern "C" fn tg_draft_begin(
     }
 }
 
-/// Makes an empty file that belongs to this state. The caller closes it, and flushes any buffer
-/// before the sync. The host can read it, so seal what goes in.
-#[must_use]
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn tg_draft_create(
-    draft: *mut tg_draft,
-    label: *const c_char,
-    descriptor: *mut c_int,
-    error: *mut tg_error,
-) -> tg_code {
-    unsafe {
-        let create = || with_draft(draft, |draft| draft.create(text("label", label)?));
-        report(error, || Ok(give_descriptor(descriptor, create)?))
-    }
-}
-
-/// Like tg_draft_create, and retires every earlier file with this label.
-#[must_use]
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn tg_draft_replace(
-    draft: *mut tg_draft,
-    label: *const c_char,
-    descriptor: *mut c_int,
-    error: *mut tg_error,
-) -> tg_code {
-    unsafe {
-        let replace = || with_draft(draft, |draft| draft.replace(text("label", label)?));
-        report(error, || Ok(give_descriptor(descriptor, replace)?))
-    }
-}
-
-/// Has the sync cover a log that an earlier state of this instance created, and that this one has
-/// appended to. Keep it open from its creation, and leave its flock alone. Never change or cut off
-/// what an earlier advance covered, other than the zeros at its end.
-#[must_use]
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn tg_draft_include(
-    draft: *mut tg_draft,
-    descriptor: c_int,
-    error: *mut tg_error,
-) -> tg_code {
-    unsafe {
-        report(error, || {
-            let copy =
-                (descriptor >= 0).then(|| BorrowedFd::borrow_raw(descriptor).try_clone_to_owned());
-            let copy = copy
-                .and_then(Result::ok)
-                .ok_or_else(|| bad_argument("`descriptor` is not open"))?;
-            Ok(with_draft(draft, |draft| draft.include(&copy.into()))?)
-        })
-    }
-}
-
 /// Says that this state no longer needs a file. It is removed once this state is acked.
 #[must_use]
 #[unsafe(no_mangle)]
@@ -127,7 +72,8 @@ pub unsafe extern "C" fn tg_draft_retire(
     }
 }
 
-/// Syncs the draft's files and their directory, and uses the draft up.
+/// Syncs the draft's files and their directory, and uses the draft up. It fails with TG_IO, and
+/// ends the instance, unless their new bytes are just those that their writers were given.
 ///
 /// `state` must cover every byte that the program will believe at its next boot: the state itself,
 /// or a collision-resistant hash of it. The loader gives the same bytes to tg_head_verify.

@@ -5,6 +5,7 @@ mod boot;
 mod draft;
 mod key;
 mod owner;
+mod writer;
 
 use crate::memory::{c_text, null, place};
 use std::ffi::{c_char, c_int};

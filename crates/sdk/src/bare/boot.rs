@@ -3,7 +3,6 @@
 use super::Owner;
 use super::files::{StateFiles, is_through};
 use super::key::{self, GapMark, Key};
-use super::look::LookPlan;
 use super::neighbours::{NoticeTopic, RangeNotice};
 use crate::driver::Driver;
 use crate::format::chain::counter_of;
@@ -41,8 +40,6 @@ pub struct Boot {
     is_beside_the_owner: bool,
     /// From the first miss on, it asks that owner to keep the next head's files.
     loading: Option<RangeNotice>,
-    /// The head that the last look verified.
-    verified: Option<Digest>,
     check_began: Instant,
 }
 
@@ -118,7 +115,6 @@ impl Boot {
             misses: 0,
             is_beside_the_owner: false,
             loading: None,
-            verified: None,
             check_began: Instant::now(),
         })
     }
@@ -194,10 +190,7 @@ impl Boot {
             let (digest, has_predecessor) = (record.digest, record.epoch > 0);
             Ok((Head { digest, has_predecessor, files: Arc::new(files) }, is_trial))
         })?;
-        let is_repeated = self.verified.take() == Some(record.digest);
-        let neighbour = self.is_beside_the_owner.then_some(record.epoch);
-        let synced =
-            head.files.sync_through_head(held, LookPlan { is_trial, is_repeated, neighbour });
+        let synced = head.files.sync_through_head(held, is_trial);
         self.with_claimant(|_| synced)?;
         Ok(self.head.insert(head).clone())
     }
@@ -234,7 +227,6 @@ impl Boot {
 
     fn try_to_claim(&mut self, checked: Result<Verified, Error>) -> Result<Option<Owner>, Error> {
         self.misses += u32::from(checked.as_ref().is_err_and(|it| it.code() != Code::Stale));
-        self.verified = checked.as_ref().ok().map(|it| it.0);
         self.ask_the_owner_to_keep_its_files();
         let out_of_turn =
             || Error::BadRequest("a claim must follow a check of the last head".into());

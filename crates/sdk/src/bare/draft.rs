@@ -1,21 +1,14 @@
 //! One new state, from its first file to its ack.
 
 use super::FileKey;
-use super::appendable::WatchedFile;
-use super::in_use::FileData;
 use super::owner::DraftProgress;
-use super::{Owner, key};
+use super::writer::{OwnFile, SyncedFile};
+use super::{FileWriter, Owner, key};
 use crate::instance::{CallKind, Ticket};
 use crate::{Error, Pending, Stall, check_process};
-use std::fs::File;
-use std::io;
-use std::sync::MutexGuard;
-use tallyguard_enclave::FileId;
+use std::sync::{Arc, MutexGuard};
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::record::WINDOW;
-
-/// Past this many notices, a successor holds each log to all of its data.
-const MAX_LOG_ENDS: usize = 256;
 
 /// A state that is being written. Dropping it removes the files that it created.
 ///
@@ -32,8 +25,8 @@ pub struct Draft {
     counter: u64,
     /// The last write that had been acked when the draft began.
     acked_write: u64,
-    created: Vec<WatchedFile>,
-    included: Vec<WatchedFile>,
+    created: Vec<Arc<OwnFile>>,
+    included: Vec<Arc<OwnFile>>,
     retired: Vec<FileKey>,
 }
 
@@ -43,7 +36,7 @@ pub struct Draft {
 pub struct Synced {
     draft: Draft,
     digest: Digest,
-    measured: Vec<(FileKey, FileData)>,
+    files: Vec<SyncedFile>,
 }
 
 impl Owner {
@@ -58,8 +51,6 @@ impl Owner {
     pub fn draft(&self) -> Result<Draft, Error> {
         check_process()?;
         self.remove_retired();
-        self.files.appendable_files().forget_closed();
-        self.files.note_rest();
         let mut progress = self.progress();
         let (acked, advanced) = self.files.driver.with_bare(|bare| {
             bare.check_serving()?;
@@ -94,26 +85,23 @@ impl Draft {
         self.counter
     }
 
-    /// Makes an empty file that belongs to this state. Later states may go on using it.
+    /// Makes an empty file that belongs to this state, and gives its writer. Later states may go on using it.
     ///
     /// The host can read it, so [seal](super::Key::seal) what goes in. Flush any buffer before [`Self::sync`].
-    /// The file holds an advisory lock, which must stay if a later draft is to include it.
     ///
     /// # Errors
     /// [`Error::BadRequest`] unless `label` is new to this draft and has 1 to 64 ASCII letters, digits,
     /// dots, dashes and underscores, or if a later draft has begun. [`Error::TooManyFiles`] if the
     /// directory has [`MAX_DIRECTORY`](crate::limits::MAX_DIRECTORY) entries. [`Error::Io`] ends the instance.
-    pub fn create(&mut self, label: &str) -> Result<File, Error> {
+    pub fn create(&mut self, label: &str) -> Result<FileWriter, Error> {
         let key = (self.counter, label.to_owned());
         let created = self.while_latest().and_then(|mut progress| {
             progress.last_with_a_file = self.counter;
-            self.owner.files.create(key.clone(), self.acked_write)
+            self.owner.files.create(key, self.acked_write)
         });
-        let [file, to_sync] = created.map_err(|error| {
-            if error.io_kind().is_some() { self.owner.fail(error) } else { error }
-        })?;
-        self.created.push((key, to_sync.into()));
-        Ok(file)
+        let own = created.map_err(|error| self.owner.fail_if_io(error))?;
+        self.created.push(own.clone());
+        Ok(FileWriter(own))
     }
 
     /// No later draft begins while the result is held.
@@ -127,30 +115,27 @@ impl Draft {
     ///
     /// # Errors
     /// Those of [`Self::create`].
-    pub fn replace(&mut self, label: &str) -> Result<File, Error> {
+    pub fn replace(&mut self, label: &str) -> Result<FileWriter, Error> {
         let file = self.create(label)?;
         let is_replaced = |key: &FileKey| key.0 < self.counter && key.1 == label;
         self.retired.extend(self.owner.files().into_iter().filter(is_replaced));
         Ok(file)
     }
 
-    /// Has [`Self::sync`] sync `file` too: a log that an earlier state of this instance created, and
-    /// that this one has appended to. Never change or cut off what an earlier advance covered, other
-    /// than the zeros at its end. To take back an append that no advance has covered, cut it off or
-    /// zero all of it.
+    /// Makes this state cover all that has been appended to `log` by the time of [`Self::sync`]. That is a
+    /// file which an earlier state of this instance created. Without this call, its new bytes are not synced.
     ///
     /// # Errors
-    /// [`Error::BadRequest`] unless the last state that was advanced to has `file`, and the program
-    /// has kept it open since [`Self::create`]. [`Error::Io`] ends the instance.
-    pub fn include(&mut self, file: &File) -> Result<(), Error> {
+    /// [`Error::BadRequest`] unless the last state that was advanced to has the file.
+    pub fn include(&mut self, log: &FileWriter) -> Result<(), Error> {
         check_process()?;
-        let id = FileId::of(file).map_err(|error| self.owner.fail(Error::disk(error)))?;
-        let watched = self.owner.files.appendable(id).ok_or_else(|| {
-            let why = "the file is not part of the last state that was advanced to, or has not \
-                       been open since this instance created it";
-            Error::BadRequest(why.into())
-        })?;
-        self.included.push(watched);
+        if !self.owner.files.last_state_has(&log.0) {
+            let why = "the file is not part of the last state that was advanced to";
+            return Err(Error::BadRequest(why.into()));
+        }
+        if !self.included.iter().any(|it| Arc::ptr_eq(it, &log.0)) {
+            self.included.push(log.0.clone());
+        }
         Ok(())
     }
 
@@ -159,7 +144,8 @@ impl Draft {
         self.retired.push((counter, label.into()));
     }
 
-    /// Syncs the draft's files and their directory, and checks that a boot would still find them.
+    /// Syncs the draft's files and their directory, and checks that a boot would still find them. It
+    /// rereads their new bytes, which must be just those that their writers were given.
     ///
     /// `state` must cover every byte that the program will believe at its next boot: the state itself,
     /// or a collision-resistant hash of it. The boot gives the same bytes to [`Head::verify`](super::Head::verify).
@@ -167,8 +153,8 @@ impl Draft {
     /// # Errors
     /// [`Error::BadRequest`] if the draft has no file to sync, or retires a file that it includes or
     /// that is no earlier state's. [`Error::TooManyFiles`] if the state grows past
-    /// [`MAX_FILES`](crate::limits::MAX_FILES). [`Error::Io`] ends the instance, since after a failed
-    /// sync nobody knows what the disk holds.
+    /// [`MAX_FILES`](crate::limits::MAX_FILES). [`Error::Io`] ends the instance, if a sync fails
+    /// or something else has changed a file. The last acked state keeps its files.
     pub fn sync(self, state: &[u8]) -> Result<Synced, Error> {
         if self.created.is_empty() && self.included.is_empty() {
             return Err(Error::BadRequest(
@@ -190,16 +176,17 @@ impl Draft {
         self.check_retired()?;
         let files = &self.owner.files;
         files.check_room(self.created.len(), &self.retired)?;
-        let synced = files.sync_with(|| self.sync_files());
-        let measured = synced.map_err(|error| self.owner.fail(Error::disk(error)))?;
+        let written: Vec<_> = self.included.iter().chain(&self.created).collect();
+        let synced = files.sync_draft(&written, !self.created.is_empty(), self.acked_write);
+        let synced = synced.map_err(|error| self.owner.fail(Error::disk(error)))?;
         let digest = key::digest(&files.driver, self.counter, files.mark_for(self.counter), state)?;
-        Ok(Synced { draft: self, digest, measured })
+        Ok(Synced { draft: self, digest, files: synced })
     }
 
     /// The ack would remove a file that this state, or a later one, needs.
     fn check_retired(&self) -> Result<(), Error> {
         let is_needed = |key: &&FileKey| {
-            key.0 >= self.counter || self.included.iter().any(|(included, _)| included == *key)
+            key.0 >= self.counter || self.included.iter().any(|it| it.key == **key)
         };
         self.retired.iter().find(is_needed).map_or(Ok(()), |(counter, label)| {
             Err(Error::BadRequest(format!(
@@ -207,25 +194,6 @@ impl Draft {
                  which is not an earlier state's"
             )))
         })
-    }
-
-    fn sync_files(&self) -> io::Result<Vec<(FileKey, FileData)>> {
-        let files = &self.owner.files;
-        if self.created.is_empty() && self.included.is_empty() {
-            return files.sync_names(false, self.acked_write).map(|()| Vec::new());
-        }
-        self.included.iter().try_for_each(|(_, file)| file.sync_data())?;
-        for (key, file) in &self.created {
-            file.sync_data()?;
-            files.note_created(key, file)?;
-        }
-        files.sync_names(!self.created.is_empty(), self.acked_write)?;
-        let written = self.created.iter().chain(&self.included);
-        let measured = written
-            .filter_map(|file| files.measure(file).transpose())
-            .collect::<io::Result<_>>()?;
-        files.vouch_for_new_bytes(&self.created)?;
-        files.check_in_place().map(|()| measured)
     }
 }
 
@@ -244,7 +212,7 @@ impl Synced {
     /// # Errors
     /// [`Error::InDoubt`] if the mesh may have taken the state or may yet: both states' files are kept,
     /// and the next call that succeeds, or the next boot, settles it. [`Error::BadRequest`] if a later
-    /// draft has begun, or else the error that ended the instance.
+    /// draft has begun or a synced append was taken back, or else the error that ended the instance.
     pub fn advance(self) -> Result<u64, Error> {
         let owner = self.draft.owner.clone();
         self.start_advance().wait().inspect(|_| owner.remove_retired())
@@ -258,29 +226,27 @@ impl Synced {
     }
 
     fn take(self) -> Result<Ticket, Error> {
-        let Self { mut draft, digest, measured } = self;
+        let Self { mut draft, digest, files: synced } = self;
         let files = &draft.owner.files;
-        let (acked, window_end) = files.driver.with_bare(|bare| {
-            bare.check_serving().map(|()| (bare.ownership.acked(), bare.ownership.window_end()))
-        })?;
+        let window_end = files
+            .driver
+            .with_bare(|bare| bare.check_serving().map(|()| bare.ownership.window_end()))?;
         let mut progress = draft.while_latest()?;
-        progress.log_ends.retain(|(state, _)| *state >= acked);
+        let written = match SyncedFile::fix_all(synced) {
+            Ok(written) => written,
+            Err(error) => {
+                drop(progress);
+                return Err(draft.owner.fail_if_io(error));
+            }
+        };
         let retired = files.newly_retired(&draft.retired);
         files.list_as_retired(&retired, draft.counter..=window_end);
-        if progress.log_ends.len() < MAX_LOG_ENDS {
-            let notices = files.post_log_ends(draft.counter, &measured);
-            progress.log_ends.extend(notices.into_iter().map(|it| (draft.counter, it)));
-        }
         let ticket = files.driver.with_bare(|bare| {
             bare.check_serving()?;
             bare.ownership.advance(digest);
             bare.take_call(CallKind::Write)
         })?;
-        files.note_advance(
-            [&draft.created[..], &draft.included].concat(),
-            measured,
-            &draft.retired,
-        );
+        files.note_advance(written, &draft.retired);
         progress.retired.push_back((draft.counter, retired));
         drop(progress);
         draft.created.clear();

@@ -4,8 +4,10 @@
 //! the head is past it, only this record tells that file from an acked one. Each record has all that
 //! earlier ones had, and a state's digest covers its last gap. So no state verifies with too old a record.
 
-use super::in_use::InUse;
+use super::FileWriter;
+use super::in_use::{InUse, VolumeDir};
 use super::key::{GapMark, Key};
+use super::writer::OwnFile;
 use crate::Error;
 use crate::driver::Driver;
 use crate::format::bare_name;
@@ -105,7 +107,7 @@ pub(super) struct GapRecord {
     suffix: String,
     /// The end of the last gap, until that is written.
     unwritten: Option<u64>,
-    written: Option<(String, InUse)>,
+    written: Option<InUse>,
 }
 
 impl GapRecord {
@@ -133,23 +135,29 @@ impl GapRecord {
     }
 
     /// Makes any new gap durable, and removes the records that this replaces.
-    pub fn write(&mut self, dir: &Dir, key: &Key, acked: u64, listed: Vec<u64>) -> io::Result<()> {
+    pub fn write(
+        &mut self,
+        at: &VolumeDir,
+        key: &Key,
+        acked: u64,
+        listed: Vec<u64>,
+    ) -> io::Result<()> {
         let Some(end) = self.unwritten.take() else { return Ok(()) };
         self.gaps.forget_the_oldest(acked, listed);
-        let (name, names) = (format!("unacked-{end:016x}{}", self.suffix), dir.prepare_sync()?);
-        let mut file = dir.create(&name)?;
-        file.write_all(&key.seal(&self.gaps.encode()))?;
-        file.sync_data()?;
+        let (name, names) = (format!("unacked-{end:016x}{}", self.suffix), at.dir.prepare_sync()?);
+        let mut writer = FileWriter(OwnFile::create(at, (end, "gaps".into()), &name)?);
+        writer.write_all(&key.seal(&self.gaps.encode()))?;
+        let durable = writer.0.sync()?;
         names.sync()?;
-        self.remove(dir);
-        self.names.push(name.clone());
-        self.written = Some((name, InUse::own(&file, None)?));
+        self.written = Some(durable.check()?.found);
+        self.remove(&at.dir);
+        self.names.push(name);
         Ok(())
     }
 
     /// Fails with `NotFound` if the next boot would not find what this launch has written.
-    pub fn check_in_place(&mut self, dir: &Dir, tag: &str) -> io::Result<()> {
-        self.written.as_mut().map_or(Ok(()), |(name, in_use)| in_use.check(dir, tag, name, None))
+    pub fn check_in_place(&mut self, at: &VolumeDir) -> io::Result<()> {
+        self.written.as_mut().map_or(Ok(()), |it| it.check(at, None))
     }
 
     /// One that cannot be removed only takes room.

@@ -1,186 +1,151 @@
-//! What a file of the bare API must still hold, if the next boot is to find its state.
+//! The cheap checks that a file of the last state still holds what the next boot needs.
 //!
-//! A backup that is copied over a log keeps the log's identity. The log's next append, or the zeros
-//! that it was filled with, may give it its length too. So the end of its data is compared as well.
-//! A file to which another may have written is synced, and compared with its hash.
+//! Each sync looks at its place and its length, and makes the checks of [`SyncedBytes`]. Damage that
+//! these miss, the next boot refuses.
 
 use crate::Fingerprint;
-use crate::fingerprint::{Fingerprinter, Tail};
-use crate::os::{IntrusionWatch, end_of_data, is_held_by_its_maker, sync_rewritten, uncache_room};
+use crate::os::{SyncedBytes, fixed_length, is_held_by_its_maker};
 use rustix::fs::{AtFlags, StatxFlags, statx};
 use rustix::io::Errno;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::fd::AsFd;
-use std::os::unix::fs::FileExt;
 use tallyguard_enclave::{Dir, FileId};
+
+/// The volume's directory, and the tag that sets its markers and lists apart there.
+#[derive(Debug, Clone)]
+pub(super) struct VolumeDir {
+    pub dir: Dir,
+    pub tag: String,
+}
 
 #[derive(Debug)]
 pub(super) struct InUse {
-    pub id: FileId,
-    data: FileData,
-    /// From before the data was last seen.
-    times: WriteTimes,
-    /// While this instance's program may append more, and so move the times.
-    watch: Option<IntrusionWatch>,
-    /// They have moved while it appended nothing.
-    is_doubted: bool,
-}
-
-/// What a state needs of a file.
-#[derive(Debug, Clone)]
-pub(super) struct FileData {
+    name: String,
+    id: FileId,
     least_length: u64,
-    /// Its maker may write over whatever follows.
-    content: Fingerprint,
-    /// The same, while this instance's program may append more.
-    hasher: Option<Box<Fingerprinter>>,
-    /// How many of the zeros after its data are taken to have been written, and to be no hole.
-    written_zeros: u64,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq)]
-struct WriteTimes {
-    /// A copy can put this back.
+    bytes: SyncedBytes,
+    /// As of the last check. Unlike the change time, a link or a new mode does not move it.
     modified: (i64, u32),
-    /// A link or a new mode moves this too.
-    changed: (i64, u32),
-}
-
-impl FileData {
-    fn read(file: &File, mut seen: Box<Fingerprinter>, limit: u64) -> io::Result<Self> {
-        let is_finished = !is_held_by_its_maker(file);
-        // Its maker may yet cut the zeros off.
-        let length = if is_finished { file.metadata()?.len() } else { 0 };
-        seen.read_on(file, end_of_data(file, seen.length())?.min(limit))?;
-        let (least_length, content) = (length.max(seen.length()), seen.finish());
-        Ok(Self { least_length, content, hasher: (!is_finished).then_some(seen), written_zeros: 0 })
-    }
-
-    /// With what the program has appended since.
-    pub fn extended(mut self, file: &File) -> io::Result<Self> {
-        let Some(seen) = self.hasher.take() else { return Ok(self) };
-        let data = Self::read(file, seen, u64::MAX)?;
-        Ok(Self { written_zeros: uncache_room(file, data.end(), self.written_zeros)?, ..data })
-    }
-
-    pub fn may_grow(&self) -> bool {
-        self.hasher.is_some()
-    }
-
-    pub fn end(&self) -> u64 {
-        self.content.length()
-    }
+    /// What a check has found outside a sync, for the next one to report.
+    failure: Option<(ErrorKind, String)>,
 }
 
 impl InUse {
-    /// Of a file that this instance has made.
-    pub fn own(file: &File, watch: Option<IntrusionWatch>) -> io::Result<Self> {
-        let (id, times) = (FileId::of(file)?, times(file, "")?);
+    pub fn new(name: &str, file: &File, content: Fingerprint) -> io::Result<Self> {
         Ok(Self {
-            id,
-            data: FileData::read(file, Box::default(), u64::MAX)?,
-            times,
-            watch,
-            is_doubted: false,
+            name: name.into(),
+            id: FileId::of(file)?,
+            least_length: content.length(),
+            bytes: SyncedBytes::new(file, content)?,
+            modified: modified(file, "")?,
+            failure: None,
         })
     }
 
-    /// Of an earlier launch's file, of which the state covers at most `limit` bytes.
-    pub fn inherited(file: &File, limit: u64) -> io::Result<Self> {
-        let (id, times) = (FileId::of(file)?, times(file, "")?);
-        let data = FileData { hasher: None, ..FileData::read(file, Box::default(), limit)? };
-        Ok(Self { id, data, times, watch: None, is_doubted: false })
-    }
-
-    /// Call it while the program has not written to this open log. No report shows a write through a
-    /// mapping, or beneath an overlay, and the next append would hide its time.
-    pub fn note_rest(&mut self, log: &File) {
-        let end = self.data.end();
-        self.is_doubted |= times(log, "").ok() != Some(self.times)
-            && !end_of_data(log, end).is_ok_and(|now| now > end);
-    }
-
-    pub fn data(&self) -> &FileData {
-        &self.data
-    }
-
-    pub fn note_advance(&mut self, data: FileData) {
-        self.data = data;
+    /// Of an earlier launch's file.
+    pub fn inherited(name: &str, file: &File) -> io::Result<Self> {
+        let length = if is_held_by_its_maker(file) { 0 } else { file.metadata()?.len() };
+        let found = Self::new(name, file, Fingerprint::of_start(file, fixed_length(file)?)?)?;
+        Ok(Self { least_length: length.max(found.least_length), ..found })
     }
 
     /// `copy` holds the same, and has taken the file's name.
     pub fn note_replacement(&mut self, copy: &File) -> io::Result<()> {
-        (self.id, self.times) = (FileId::of(copy)?, times(copy, "")?);
+        let replaced = Self::new(&self.name, copy, self.bytes.content())?;
+        *self = Self { least_length: self.least_length, ..replaced };
         Ok(())
     }
 
-    /// Fails with `NotFound`. `watched` is the file, if the program may have appended to it.
-    pub fn check(
+    /// Checks the file before its writer's own `change`, whose time would hide that of another's.
+    pub fn around_change<T>(
         &mut self,
-        dir: &Dir,
-        tag: &str,
-        name: &str,
-        watched: Option<&File>,
-    ) -> io::Result<()> {
-        dir.check_holds(name, self.id, self.data.least_length)?;
-        let opened = watched.is_none().then(|| dir.open(name)).transpose();
-        let file = match &opened {
-            // An append needs no descriptor of its own, so a busy server may have none left.
-            Err(error)
-                if lacks_a_descriptor(error)
-                    && times(dir, name)?.modified == self.times.modified =>
-            {
-                return Ok(());
-            }
-            Err(_) => return opened.map(drop),
-            Ok(opened) => opened.as_ref().or(watched).expect("it is watched or opened"),
-        };
-        if self.is_intact(dir, tag, file)? {
-            return Ok(());
+        at: &VolumeDir,
+        file: &File,
+        change: impl FnOnce() -> T,
+    ) -> T {
+        let checked = self.check_bytes(at, file);
+        self.bytes.begin_change();
+        let changed = change();
+        if let Err(error) = checked.and(self.bytes.end_change(file)) {
+            self.failure = Some((error.kind(), error.to_string()));
         }
-        Err(overwritten(name))
+        changed
     }
 
-    fn is_intact(&mut self, dir: &Dir, tag: &str, file: &File) -> io::Result<bool> {
-        let ended = self.watch.take_if(|_| !is_held_by_its_maker(file)).map(|it| it.end(file));
-        let has_just_closed = ended.is_some() && self.data.may_grow();
-        let (earlier, content) =
-            (std::mem::replace(&mut self.times, times(file, "")?), self.data.content);
-        let report = self.watch.as_mut().and_then(|it| it.take_report(file));
-        let is_touched =
-            std::mem::take(&mut self.is_doubted) || report.unwrap_or(earlier != self.times);
-        if is_touched && report.is_none() && self.watch.is_some() {
-            // Each append comes here, and a marker that a kill left would cost the next boot a copy.
-            file.sync_data()?;
-        } else if is_touched {
-            sync_rewritten(dir, tag, file)?;
-        }
-        if is_touched || has_just_closed {
-            return Ok(Fingerprint::of_start(file, content.length())? == content);
-        }
-        let patrolled = self.watch.as_mut().map_or(Ok(true), |it| it.patrol(file, content))?;
-        Ok(patrolled && tail_before(file, content.length())? == content.tail)
+    /// Takes the longer `content` of a log. Fails with `NotFound` if that shows damage.
+    pub fn extend(&mut self, file: &File, content: Fingerprint) -> io::Result<()> {
+        self.least_length = content.length();
+        if self.bytes.extend(file, content) { Ok(()) } else { Err(overwritten(&self.name)) }
+    }
+
+    /// Fails with `NotFound`. `open` is the file, if this instance has it open.
+    pub fn check(&mut self, at: &VolumeDir, open: Option<&File>) -> io::Result<()> {
+        at.dir.check_holds(&self.name, self.id, self.least_length)?;
+        let opened;
+        let file = match open {
+            Some(file) => file,
+            None => match at.dir.open(&self.name) {
+                // An append needs no descriptor of its own, so a busy server may have none left.
+                Err(error)
+                    if lacks_a_descriptor(&error)
+                        && modified(&at.dir, &self.name)? == self.modified =>
+                {
+                    return self.check_no_failure();
+                }
+                result => {
+                    opened = result?;
+                    &opened
+                }
+            },
+        };
+        self.modified = modified(file, "")?;
+        self.check_bytes(at, file)
+    }
+
+    fn check_bytes(&mut self, VolumeDir { dir, tag }: &VolumeDir, file: &File) -> io::Result<()> {
+        self.check_no_failure()?;
+        if self.bytes.seems_intact(dir, tag, file)? { Ok(()) } else { Err(overwritten(&self.name)) }
+    }
+
+    fn check_no_failure(&self) -> io::Result<()> {
+        self.failure.clone().map_or(Ok(()), |(kind, why)| Err(io::Error::new(kind, why)))
     }
 }
 
-fn overwritten(name: &str) -> io::Error {
+pub(super) fn overwritten(name: &str) -> io::Error {
     io::Error::new(ErrorKind::NotFound, format!("the file {name} has been overwritten"))
 }
 
-fn times(start: impl AsFd, name: &str) -> io::Result<WriteTimes> {
+fn modified(start: impl AsFd, name: &str) -> io::Result<(i64, u32)> {
     let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::EMPTY_PATH;
-    let found = statx(start, name, flags, StatxFlags::MTIME | StatxFlags::CTIME)?;
-    let [modified, changed] = [found.stx_mtime, found.stx_ctime].map(|it| (it.tv_sec, it.tv_nsec));
-    Ok(WriteTimes { modified, changed })
+    let time = statx(start, name, flags, StatxFlags::MTIME)?.stx_mtime;
+    Ok((time.tv_sec, time.tv_nsec))
 }
 
 fn lacks_a_descriptor(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
 }
 
-fn tail_before(file: &File, end: u64) -> io::Result<Tail> {
-    let (mut tail, length) = (Tail::default(), end.min(size_of::<Tail>() as u64));
-    file.read_at(&mut tail[size_of::<Tail>() - length as usize..], end - length)?;
-    Ok(tail)
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::os::unix::fs::FileExt;
+
+    #[test]
+    fn damage_that_the_writers_own_change_hides_is_found_within_a_pass_over_the_log() {
+        let scratch = tempfile::tempdir().unwrap();
+        let at = VolumeDir { dir: Dir::at(scratch.path()).unwrap(), tag: "tag".into() };
+        let (file, mut content) = (at.dir.create("log").unwrap(), vec![1; 64 << 10]);
+        file.write_all_at(&content, 0).unwrap();
+        let mut log = InUse::new("log", &file, Fingerprint::of(&content[..]).unwrap()).unwrap();
+        log.around_change(&at, &file, || file.write_all_at(&[0], 20)).unwrap();
+        let append = |_| {
+            log.around_change(&at, &file, || file.write_all_at(b"x", content.len() as u64))?;
+            content.push(b'x');
+            log.check(&at, Some(&file))?;
+            log.extend(&file, Fingerprint::of(&content[..])?)
+        };
+        assert_eq!((0..17).try_for_each(append).unwrap_err().kind(), ErrorKind::NotFound);
+    }
 }

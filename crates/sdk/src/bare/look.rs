@@ -3,7 +3,6 @@
 //! The loader must read only what has been synced. So each file must stand still from before the first
 //! sync until the loader has returned, or else the boot goes round again.
 
-use crate::format::bare_name::BareName;
 use crate::os::{BootStamps, HeldFiles, InheritedFiles};
 use std::fs::File;
 use std::io;
@@ -18,35 +17,19 @@ pub(super) struct Look {
     is_trial: bool,
 }
 
-pub(super) struct LookPlan {
-    pub is_trial: bool,
-    /// The last look verified this head too. A file whose maker runs in this directory may then grow: it is a
-    /// log that has no lock, and no copy.
-    pub is_repeated: bool,
-    /// The epoch of the head's owner, if that runs here.
-    pub neighbour: Option<u64>,
-}
-
 impl Look {
-    /// Syncs the files, unless it is a trial. `tag` is the volume's, and `covered` says how much of
-    /// each file the head can need.
+    /// Syncs the files, unless it is a trial. `tag` is the volume's.
     pub fn begin(
         dir: &Dir,
         tag: &str,
         names: &[String],
         held: HeldFiles,
-        LookPlan { is_trial, is_repeated, neighbour }: LookPlan,
-        covered: impl Fn(&str) -> u64,
+        is_trial: bool,
     ) -> io::Result<Self> {
         // A sync would only give the owner time to remove more files.
         let names = if is_trial { &[] } else { names };
-        let has_its_maker_here = |name: &str| {
-            BareName::parse(name).zip(neighbour).is_some_and(|(it, epoch)| it.counter > epoch)
-                || covered(name) != u64::MAX
-        };
-        let stamps = BootStamps::take(dir, names, |name| is_repeated && has_its_maker_here(name))?;
-        let inherited =
-            InheritedFiles::sync_before_reading(dir, tag, names.iter().cloned(), covered)?;
+        let stamps = BootStamps::take(dir, names)?;
+        let inherited = InheritedFiles::sync_before_reading(dir, tag, names.iter().cloned())?;
         Ok(Self { stamps, inherited, held, is_trial })
     }
 
@@ -58,14 +41,10 @@ impl Look {
     }
 
     /// Syncs the files again. None if the loader may have read bytes that no sync vouches for.
-    pub fn end(
-        self,
-        dir: &Dir,
-        covered: impl Fn(&str) -> u64,
-    ) -> io::Result<Option<InheritedFiles>> {
+    pub fn end(self, dir: &Dir) -> io::Result<Option<InheritedFiles>> {
         if self.is_trial || self.stamps.have_changed(dir)? {
             return Ok(None);
         }
-        self.inherited.sync_again(covered).map(Some)
+        self.inherited.sync_again().map(Some)
     }
 }

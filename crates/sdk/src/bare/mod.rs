@@ -8,8 +8,8 @@
 //! |---|---|---|
 //! | Read the head | [`Boot::head`] | The digest is hidden, so only the true state can match it. |
 //! | Verify and claim | [`Head::verify`], [`Boot::claim`] | A claim needs a [`Verified`], and only a claim gives an [`Owner`]. |
-//! | Write | [`Owner::draft`], [`Draft::create`] | Each state has its own counter, inside the window, and new files. Earlier files open read-only. |
-//! | Sync | [`Draft::sync`] | It syncs the files and their directory, and gives a [`Synced`]. |
+//! | Write | [`Owner::draft`], [`Draft::create`] | Each state has its own counter, inside the window, and new files. Only a [`FileWriter`] changes one, and only by appending. |
+//! | Sync | [`Draft::sync`] | It syncs the files and their directory, checks their new bytes, and gives a [`Synced`]. |
 //! | Advance | [`Synced::advance`] | The files that the state replaces are removed only after the ack. |
 //! | Read | [`Owner::confirm`] | A superseded instance learns so before it acts. |
 //!
@@ -44,7 +44,6 @@
 //! # Ok::<(), Error>(())
 //! ```
 
-mod appendable;
 mod boot;
 mod draft;
 mod files;
@@ -55,11 +54,19 @@ mod look;
 mod neighbours;
 mod owner;
 mod retired;
+mod writer;
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use boot::{Boot, Head, Verified};
 pub use draft::{Draft, Synced};
 pub use key::Key;
 pub use owner::Owner;
+pub use writer::FileWriter;
 
 /// The counter of the state that made a file, and the program's label for it.
 type FileKey = (u64, String);
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -15,8 +15,6 @@ pub(super) struct Neighbours {
 pub(super) enum NoticeTopic<'a> {
     /// That owner writes here, so the directory is no copy.
     Owner { epoch: u64 },
-    /// Where this log's data ended when that state was advanced to. Its maker may take back the rest.
-    LogEnd { name: &'a str, state: u64 },
     /// A range: the proofs of a list that has this file, and that could not be written.
     Retired { name: &'a str },
     /// A range: a boot is about to load one of these states, so their files are to stay.
@@ -52,7 +50,6 @@ impl Neighbours {
         let tag = &self.tag;
         match topic {
             NoticeTopic::Owner { epoch } => format!("{tag} owner {epoch} {part}"),
-            NoticeTopic::LogEnd { name, state } => format!("{tag} end {name} {state} {part}"),
             NoticeTopic::Retired { name } => format!("{tag} retired {name} {part}"),
             NoticeTopic::Loading => format!("{tag} loading {part}"),
         }

@@ -2,14 +2,14 @@
 
 use super::files::{StateFile, StateFiles, absent};
 use super::neighbours::NoticeTopic;
-use super::{FileKey, Key};
+use super::{FileKey, Key, lock};
 use crate::instance::CallKind;
 use crate::os::LockNotice;
 use crate::{Attestation, Ending, Error, Pending};
 use std::collections::VecDeque;
 use std::fs::File;
 use std::ops::Range;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard};
 use tallyguard_protocol::token::EnclaveSigned;
 
 /// The one instance whose writes the mesh acks. Clones of a handle are the same instance.
@@ -31,8 +31,6 @@ pub(super) struct DraftProgress {
     pub last_with_a_file: u64,
     /// The files to remove once each of these states is acked, oldest first.
     pub retired: VecDeque<(u64, Vec<FileKey>)>,
-    /// Those of each state that is the head or may become it.
-    pub log_ends: Vec<(u64, LockNotice)>,
     /// Retired files that a boot is about to load, each with the states that had it.
     kept: Vec<(Range<u64>, StateFile)>,
 }
@@ -141,14 +139,8 @@ impl Owner {
         Ok(())
     }
 
-    /// Whether the kernel tells this instance of others' writes to its open files.
-    #[doc(hidden)]
-    pub fn hears_of_foreign_writes(&self) -> bool {
-        self.files.reports.are_available()
-    }
-
     pub(super) fn progress(&self) -> MutexGuard<'_, DraftProgress> {
-        self.progress.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.progress)
     }
 
     /// Every later head descends from an acked state, so no instance can need what that retired.
@@ -172,6 +164,10 @@ impl Owner {
         let free: Vec<_> = kept.extract_if(.., is_free).map(|(_, file)| file).collect();
         drop(progress);
         free.into_iter().for_each(|file| self.files.unlink(file));
+    }
+
+    pub(super) fn fail_if_io(&self, error: Error) -> Error {
+        if error.io_kind().is_some() { self.fail(error) } else { error }
     }
 
     /// Ends the instance over a failed disk, and returns what it ended with. If the mesh must first

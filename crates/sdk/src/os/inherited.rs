@@ -15,7 +15,8 @@
 //! the claim is then still there. The successor lists those markers too. It removes them, and then
 //! every copy, so whichever step the old launch has reached, its rename cannot happen any more.
 
-use super::padding::{end_of_data, extents};
+use super::maker::fixed_length;
+use super::padding::extents;
 use crate::Fingerprint;
 use crate::format::bare_name::strip_tagged_suffix;
 use std::fs::File;
@@ -82,26 +83,25 @@ impl InheritedFiles {
         dir: &Dir,
         tag: &str,
         names: impl Iterator<Item = String>,
-        covered: impl Fn(&str) -> u64,
     ) -> io::Result<Self> {
-        Self::find(dir, tag, names.map(|name| (name, None)))?.sync()?.fingerprinted(covered)
+        Self::find(dir, tag, names.map(|name| (name, None)))?.sync()?.fingerprinted()
     }
 
     /// Call it once the program has read them, since they may be a copy that was still growing.
-    pub fn sync_again(self, covered: impl Fn(&str) -> u64) -> io::Result<Self> {
+    pub fn sync_again(self) -> io::Result<Self> {
         let names = self.files.iter().map(|(name, _)| (name.clone(), None));
         let mut again = Self::find(&self.dir, &self.tag, names)?.sync()?;
         again.is_contested |= self.is_contested;
-        Self { files: self.files, ..again }.fingerprinted(covered)
+        Self { files: self.files, ..again }.fingerprinted()
     }
 
     /// Gives each file that lacks one its fingerprint, if they may have to be read again. It leaves
-    /// out the zeros at the end, and all past the `covered` bytes, which an older instance may still change.
-    fn fingerprinted(mut self, covered: impl Fn(&str) -> u64) -> io::Result<Self> {
+    /// out what an older instance may still change.
+    fn fingerprinted(mut self) -> io::Result<Self> {
         if !self.is_settled() {
             let mut files = Vec::new();
             self.for_each_file(|name, read, file| {
-                let data = || Fingerprint::of_start(file, covered(name).min(end_of_data(file, 0)?));
+                let data = || Fingerprint::of_start(file, fixed_length(file)?);
                 files.push((name.to_owned(), Some(read.map_or_else(data, Ok)?)));
                 Ok(())
             })?;

@@ -47,22 +47,11 @@ impl WriteReports {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub fn are_available(&self) -> bool {
-        self.queue().open().is_ok()
-    }
-
     /// Call it once `file` is made.
     pub fn watch(&self, file: &File) -> IntrusionWatch {
         let mut queue = self.queue();
         let quiet_since = queue.mark(MarkFlags::FAN_MARK_ADD, file).map(|()| queue.foreign_writes);
         IntrusionWatch { reports: self.clone(), quiet_since, length: u64::MAX, pass: None }
-    }
-
-    /// Those since the last call.
-    pub fn take_writers(&self) -> WrittenBy {
-        let mut queue = self.queue();
-        queue.read();
-        std::mem::take(&mut queue.writers)
     }
 }
 
@@ -117,10 +106,6 @@ pub(crate) struct IntrusionWatch {
 }
 
 impl IntrusionWatch {
-    pub fn end(self, file: &File) {
-        let _ = self.reports.queue().mark(MarkFlags::FAN_MARK_REMOVE, file);
-    }
-
     /// Whether another process has written to `file` since the last call, if the kernel can tell.
     pub fn take_report(&mut self, file: &File) -> Option<bool> {
         static SAID: Once = Once::new();

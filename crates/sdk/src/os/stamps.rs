@@ -4,10 +4,10 @@
 //! in a fingerprint, and the cache can lose them without a trace, so no second read can vouch for them.
 
 use super::inherited::about;
-use super::padding::end_of_data;
+use super::maker::is_held_by_its_maker;
 use rustix::fs::{AtFlags, SeekFrom, StatxFlags, seek, statx};
 use rustix::io::Errno;
-use std::fs::{File, TryLockError};
+use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -45,12 +45,12 @@ impl FileStamp {
     }
 }
 
-/// The stamps of a boot's files, from before their sync. One that may grow also has the end of its data.
-pub(crate) struct BootStamps(Vec<(String, Option<FileStamp>, Option<u64>)>);
+/// The stamps of a boot's files, from before their sync.
+pub(crate) struct BootStamps(Vec<(String, Option<FileStamp>)>);
 
 impl BootStamps {
     /// Every write that a later sync does not cover will show.
-    pub fn take(dir: &Dir, names: &[String], may_grow: impl Fn(&str) -> bool) -> io::Result<Self> {
+    pub fn take(dir: &Dir, names: &[String]) -> io::Result<Self> {
         let stamps: Vec<_> =
             names.iter().map(|name| FileStamp::at(dir, name)).collect::<io::Result<_>>()?;
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
@@ -59,31 +59,22 @@ impl BootStamps {
         );
         let mut taken = Vec::new();
         for (name, stamp) in names.iter().zip(stamps) {
-            let mut end = None;
             if let Some(file) = dir.open_if_regular(name).map_err(about(name))? {
                 // Such a log is no copy, and its maker has synced all of it that any head names.
                 if is_held_by_its_maker(&file) {
                     continue;
                 }
                 wait_for_writes(&file).map_err(about(name))?;
-                end = may_grow(name).then(|| end_of_data(&file, 0)).transpose()?;
             }
-            taken.push((name.clone(), stamp, end));
+            taken.push((name.clone(), stamp));
         }
         Ok(Self(taken))
     }
 
     /// A file that has gone does not count, since an older instance may remove what it has retired.
     pub fn have_changed(self, dir: &Dir) -> io::Result<bool> {
-        for (name, before, end) in self.0 {
-            let Some(now) = FileStamp::at(dir, &name)? else { continue };
-            let has_grown = match before.filter(|it| it.inode == now.inode).zip(end) {
-                Some((before, end)) if before.length == now.length => {
-                    dir.open_if_regular(&name)?.map_or(Ok(end), |it| end_of_data(&it, end))? > end
-                }
-                other => other.is_some_and(|(before, _)| before.length < now.length),
-            };
-            if Some(now) != before && !has_grown {
+        for (name, before) in self.0 {
+            if FileStamp::at(dir, &name)?.is_some_and(|now| Some(now) != before) {
                 return Ok(true);
             }
         }
@@ -98,10 +89,4 @@ fn wait_for_writes(file: &File) -> io::Result<()> {
         Ok(_) | Err(Errno::NXIO) => file.read_at(&mut [0], 0).map(drop),
         Err(error) => Err(error.into()),
     }
-}
-
-/// The program that made a file has it locked for as long as it can write to it.
-pub(crate) fn is_held_by_its_maker(file: &File) -> bool {
-    let probed = file.try_lock_shared().map(|()| file.unlock());
-    matches!(probed, Err(TryLockError::WouldBlock))
 }

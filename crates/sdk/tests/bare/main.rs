@@ -1,10 +1,12 @@
 //! The bare API, on real directories and a mesh in memory.
 
+mod appends;
 mod boots;
 mod bounds;
+mod damage;
 mod repairs;
 mod site;
 mod strays;
 mod writes;
 
-use site::{Site, bytes_read, files, load, save, stage};
+use site::{Site, append, bytes_read, files, load, save, stage, stage_append, start_log};

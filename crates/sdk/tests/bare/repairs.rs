@@ -1,10 +1,10 @@
 //! Boots that find the marker of a launch whose sync never ended, or a copy that is still being made.
 
-use crate::{Site, files, load, save};
+use crate::{Site, append, files, load, save, stage_append, start_log};
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::FileExt;
-use tallyguard_sdk::bare::{Head, Owner, Verified};
+use tallyguard_sdk::bare::{FileWriter, Head, Owner, Verified};
 use tallyguard_sdk::{Code, Error, Stall};
 
 /// An owner, beside the marker of a launch that was killed during its boot.
@@ -18,28 +18,29 @@ fn owner_beside_a_marker(site: &Site) -> Owner {
 }
 
 #[test]
-fn a_predecessors_append_over_zeros_stops_no_successor_but_lost_data_does() {
-    for (at, byte, outcome) in [(20_001, 1, Ok(())), (20_000, 0, Err(Code::Io))] {
+fn a_predecessors_append_stops_no_successor_but_lost_data_does() {
+    for is_lost in [false, true] {
         let site = Site::new();
-        let old = owner_beside_a_marker(&site);
-        let mut draft = old.draft().unwrap();
-        let log = draft.create("log").unwrap();
-        log.write_all_at(&[0; 50_000], 0).unwrap();
-        [0, 20_000].into_iter().for_each(|at| log.write_all_at(b"x", at).unwrap());
-        draft.sync(b"").unwrap().advance().unwrap();
-
+        let (_, log) = start_log(&owner_beside_a_marker(&site), &[1; 20_000]);
+        let hosts = site.hosts_file("disk", "log");
+        let change =
+            || if is_lost { hosts.write_all_at(&[2], 19_999) } else { (&log).write_all(b"x") };
         let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
-        let opened = boot.open(|head| Ok((head.verify(b"")?, log.write_all_at(&[byte], at)?)));
-        assert_eq!(save(&opened.unwrap().0, "new").map(drop).map_err(|it| it.code()), outcome);
+        let opened = boot.open(|head| Ok((head.verify(b"")?, change()?)));
+        assert_eq!(
+            save(&opened.unwrap().0, "new").err().map(|it| it.code()),
+            is_lost.then_some(Code::Io)
+        );
     }
 }
 
-type Change = fn(&File) -> std::io::Result<()>;
+/// It gets the predecessor's writer, and the host's way to the same file.
+type Change = fn(&FileWriter, &File) -> std::io::Result<()>;
 
 #[test]
 fn a_predecessor_may_take_back_what_the_head_lacks() {
     change_a_log_under_a_successor(
-        [|log| log.set_len(10), |log| log.write_all_at(b"other", 10)],
+        [|log, _| log.take_back(), |mut log, _| log.take_back().and(log.write_all(b"other"))],
         Ok(()),
     );
 }
@@ -47,45 +48,41 @@ fn a_predecessor_may_take_back_what_the_head_lacks() {
 #[test]
 fn a_successor_acks_nothing_once_its_log_has_lost_what_the_head_has() {
     change_a_log_under_a_successor(
-        [|log| log.set_len(9), |log| log.write_all_at(b"x", 9)],
+        [|_, log| log.set_len(9), |_, log| log.write_all_at(b"x", 9)],
         Err(Code::Io),
     );
 }
 
 /// The head covers 10 of the log's 15 bytes. `outcome` is that of the successor's next write.
 fn change_a_log_under_a_successor(changes: [Change; 2], outcome: Result<(), Code>) {
-    for (case, change) in (0..8).flat_map(|case| changes.map(|it| (case, it))) {
-        let [has_marker, changes_in_the_boot, has_advanced] = [1, 2, 4].map(|bit| case & bit != 0);
+    for (case, change) in (0..16).flat_map(|case| changes.map(|it| (case, it))) {
+        let [has_marker, changes_in_the_boot, has_advanced, has_closed] =
+            [1, 2, 4, 8].map(|bit| case & bit != 0);
         let site = Site::new();
         let old =
             if has_marker { owner_beside_a_marker(&site) } else { site.open("disk").unwrap().0 };
-        let mut draft = old.draft().unwrap();
-        let mut log = draft.create("log").unwrap();
-        log.write_all(b"first").unwrap();
-        let born = draft.sync(b"").unwrap().advance().unwrap();
-        let mut append = |record| {
-            let mut draft = old.draft().unwrap();
-            log.write_all(record).unwrap();
-            draft.include(&log).unwrap();
-            draft.sync(b"").unwrap()
-        };
-        append(b"acked").advance().unwrap();
+        let (born, log) = start_log(&old, b"first");
+        append(&old, &log, b"acked").unwrap();
         let acked = site.mesh.cell().volumes.clone();
-        let unacked = append(b"never");
+        let unacked = stage_append(&old, &log, b"never").unwrap();
         if has_advanced {
             // As if the advance were still on its way, and lost to the claim.
             unacked.advance().unwrap();
             site.mesh.cell().volumes = acked;
         }
+        if has_closed {
+            old.close().unwrap();
+        }
 
+        let hosts = site.hosts_file("disk", "log");
         let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
         let opened = boot.open(|head| {
             head.open(born, "log")?;
-            Ok((head.verify(b"")?, changes_in_the_boot.then(|| change(&log)).transpose()?))
+            Ok((head.verify(b"")?, changes_in_the_boot.then(|| change(&log, &hosts)).transpose()?))
         });
         let (new, _) = opened.unwrap();
-        change(&log).unwrap();
-        // A boot beside a marker has replaced the log, which the predecessor then cannot reach.
+        change(&log, &hosts).unwrap();
+        // A boot beside a marker has replaced the log, which neither of them can then reach.
         let outcome = if has_marker && !changes_in_the_boot { Ok(()) } else { outcome };
         assert_eq!(save(&new, "new").map(drop).map_err(|it| it.code()), outcome, "case {case}");
     }
@@ -139,20 +136,22 @@ fn a_copy_that_never_stops_claims_nothing_but_an_owners_appends_keep_no_successo
     for is_a_copy in [false, true] {
         let site = Site::new();
         let old = owner_beside_a_marker(&site);
-        let mut draft = old.draft().unwrap();
-        let own_log = draft.create("log").unwrap();
-        draft.sync(b"").unwrap().advance().unwrap();
+        let (_, mut own_log) = start_log(&old, b"");
         site.copy("disk", "copy");
         let copied = File::create(&files(&site.dir("copy"))[1]).unwrap();
-        let (dir, log) = if is_a_copy { ("copy", copied) } else { ("disk", own_log) };
+        let dir = if is_a_copy { "copy" } else { "disk" };
         let mut look = 0;
 
         let boot = site.mesh.boot_bare("notes", &site.dir(dir)).unwrap();
         let opened = boot.open(|head| {
             look += 1;
             // The copy fills the log in from its end.
-            let at = if is_a_copy { 100 - look } else { look };
-            Ok((head.verify(b"")?, log.write_all_at(b"x", at)?))
+            let written = if is_a_copy {
+                copied.write_all_at(b"x", 100 - look)
+            } else {
+                own_log.write_all(b"x")
+            };
+            Ok((head.verify(b"")?, written?))
         });
         if is_a_copy {
             assert_eq!(opened.unwrap_err(), Error::Unavailable(Stall::Contested));
@@ -163,14 +162,13 @@ fn a_copy_that_never_stops_claims_nothing_but_an_owners_appends_keep_no_successo
     }
 }
 
-/// An owner whose state is a log of one record. With no lock, that looks like a mirror's copy.
-fn owner_with_an_unlocked_log(site: &Site) -> (Owner, File) {
+/// An owner whose state is a log of one record.
+fn owner_with_a_log(site: &Site) -> (Owner, FileWriter) {
     let (owner, _) = site.open("disk").unwrap();
     let mut draft = owner.draft().unwrap();
     let mut log = draft.create("log").unwrap();
     log.write_all(b"record").unwrap();
     draft.sync(b"record").unwrap().advance().unwrap();
-    log.unlock().unwrap();
     (owner, log)
 }
 
@@ -183,7 +181,7 @@ fn load_log(head: &Head) -> Result<(Verified, ()), Error> {
 fn a_copy_that_is_appended_to_under_every_load_claims_nothing() {
     for zeros in [6, 1000] {
         let site = Site::new();
-        let (old, _) = owner_with_an_unlocked_log(&site);
+        let (old, _) = owner_with_a_log(&site);
         site.copy("disk", "copy");
         let mut log = File::options().write(true).open(&files(&site.dir("copy"))[0]).unwrap();
         log.write_all(b"record").unwrap();
@@ -197,13 +195,21 @@ fn a_copy_that_is_appended_to_under_every_load_claims_nothing() {
 }
 
 #[test]
-fn appends_to_a_log_that_has_no_lock_keep_no_successor_out() {
-    let site = Site::new();
-    let (old, mut log) = owner_with_an_unlocked_log(&site);
-    let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
-    let opened = boot.open(|head| log.write_all(b"more").map(|()| load_log(head))?);
-    save(&opened.expect("no successor boots").0, "new").unwrap();
-    assert_eq!(old.confirm(), Err(Error::Fenced));
+fn appends_keep_no_successor_out_though_their_owner_is_closed_or_fenced() {
+    for has_closed in [false, true] {
+        let site = Site::new();
+        let (old, mut log) = owner_with_a_log(&site);
+        log.reserve(1000).unwrap();
+        if has_closed {
+            old.close().unwrap();
+        }
+        for state in ["record", "new"] {
+            let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+            let opened =
+                boot.open(|head| Ok((head.verify(state.as_bytes())?, log.write_all(b"more")?)));
+            save(&opened.expect("no successor boots").0, "new").unwrap();
+        }
+    }
 }
 
 #[test]
@@ -211,7 +217,8 @@ fn no_claim_rests_on_bytes_that_came_or_went_after_a_changing_file_was_synced() 
     // Whether the copy has the end of the record before each load, and after it.
     for steps in [[(true, false), (true, false)], [(true, true), (true, false)]] {
         let site = Site::new();
-        let (old, log) = owner_with_an_unlocked_log(&site);
+        let (old, _) = owner_with_a_log(&site);
+        let log = site.hosts_file("disk", "log");
         let set = |is_whole| if is_whole { log.write_all_at(b"ord", 3) } else { log.set_len(3) };
         let mut steps = steps.into_iter();
         let opened = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap().open(|head| {
@@ -228,25 +235,11 @@ fn no_claim_rests_on_bytes_that_came_or_went_after_a_changing_file_was_synced() 
 }
 
 #[test]
-fn nor_do_they_if_the_log_has_reserved_room_or_its_maker_is_fenced_already() {
-    let site = Site::new();
-    let (old, mut log) = owner_with_an_unlocked_log(&site);
-    log.set_len(1000).unwrap();
-    for state in ["record", "new"] {
-        let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
-        let opened =
-            boot.open(|head| Ok((head.verify(state.as_bytes())?, log.write_all(b"more")?)));
-        save(&opened.expect("no successor boots").0, "new").unwrap();
-    }
-    assert_eq!(old.confirm(), Err(Error::Fenced));
-}
-
-#[test]
 fn a_predecessor_may_take_back_an_append_though_other_launches_have_written_since() {
-    for (length, outcome) in [(6, Ok(())), (5, Err(Code::Io))] {
+    for (is_cut, outcome) in [(false, Ok(())), (true, Err(Code::Io))] {
         let site = Site::new();
-        let (old, mut log) = owner_with_an_unlocked_log(&site);
-        log.lock().and_then(|()| log.write_all(b"never acked")).unwrap();
+        let (old, mut log) = owner_with_a_log(&site);
+        log.write_all(b"never acked").unwrap();
         let launch = |state: &str| {
             let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
             let load =
@@ -255,32 +248,23 @@ fn a_predecessor_may_take_back_an_append_though_other_launches_have_written_sinc
         };
         ["record", "new"].iter().for_each(|state| _ = save(&launch(state), "new").unwrap());
         let last = launch("new");
-        log.set_len(length).unwrap();
+        if is_cut { site.hosts_file("disk", "log").set_len(5) } else { log.take_back() }.unwrap();
         assert_eq!(save(&last, "last").map(drop).map_err(|it| it.code()), outcome);
     }
 }
 
-/// Expected to fail: with no notice, the log is like a copy that is still being made.
+/// Such a program has the file itself, and may have filled it with zeros.
 #[test]
-#[should_panic = "no successor boots: Unavailable(Contested)"]
-fn known_issue_an_unlocked_log_whose_owner_has_closed_keeps_no_successor_out() {
+fn a_predecessor_of_release_0_6_may_append_over_its_zeros_and_cut_them_off() {
     let site = Site::new();
-    let (old, mut log) = owner_with_an_unlocked_log(&site);
-    old.close().unwrap();
+    let (born, _) = start_log(&owner_beside_a_marker(&site), &[[1; 32], [0; 32]].concat());
+    let log = site.hosts_file("disk", "log");
+    log.lock().unwrap();
     let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
-    boot.open(|head| log.write_all(b"more").map(|()| load_log(head))?).expect("no successor boots");
-}
-
-/// Expected to fail: with no notice, a successor must take all of a log for part of its state.
-#[test]
-#[should_panic = "has been cut short"]
-fn known_issue_a_predecessor_that_has_closed_may_take_back_an_append() {
-    let site = Site::new();
-    let (old, mut log) = owner_with_an_unlocked_log(&site);
-    log.write_all(b"never acked").unwrap();
-    old.close().unwrap();
-    let (new, ()) =
-        site.mesh.boot_bare("notes", &site.dir("disk")).unwrap().open(load_log).unwrap();
-    log.set_len(6).unwrap();
-    save(&new, "new").unwrap();
+    let opened = boot.open(|head| {
+        head.open(born, "log")?;
+        log.write_all_at(b"x", 32).and(log.set_len(33))?;
+        Ok((head.verify(b"")?, ()))
+    });
+    save(&opened.unwrap().0, "new").unwrap();
 }

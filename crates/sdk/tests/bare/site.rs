@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
 use tallyguard_sdk::Error;
-use tallyguard_sdk::bare::{Head, Owner, Synced, Verified};
+use tallyguard_sdk::bare::{FileWriter, Head, Owner, Synced, Verified};
 use tallyguard_sdk::testbed::MemoryMesh;
 use tempfile::TempDir;
 
@@ -31,6 +31,18 @@ impl Site {
         }
     }
 
+    /// The newest file with this label, as anyone on the host can open it.
+    pub fn hosts_file(&self, dir: &str, label: &str) -> fs::File {
+        let found = files(&self.dir(dir)).into_iter().rfind(|it| it.extension().unwrap() == label);
+        fs::File::options().read(true).write(true).open(found.unwrap()).unwrap()
+    }
+
+    /// Boots on a state that was synced as no bytes, with a loader that opens one file.
+    pub fn open_on(&self, born: u64, label: &str) -> Owner {
+        let boot = self.mesh.boot_bare("notes", &self.dir("disk")).unwrap();
+        boot.open(|head| Ok((head.verify(b"")?, head.open(born, label)?))).unwrap().0
+    }
+
     pub fn open(&self, dir: &str) -> Result<(Owner, String), Error> {
         self.mesh.boot_bare("notes", &self.dir(dir))?.open(load)
     }
@@ -52,6 +64,25 @@ pub fn stage(owner: &Owner, note: &str) -> Result<Synced, Error> {
 
 pub fn save(owner: &Owner, note: &str) -> Result<u64, Error> {
     stage(owner, note)?.advance()
+}
+
+/// Saves a state that makes a log with these bytes, and returns its counter too.
+pub fn start_log(owner: &Owner, bytes: &[u8]) -> (u64, FileWriter) {
+    let mut draft = owner.draft().unwrap();
+    let mut log = draft.create("log").unwrap();
+    log.write_all(bytes).unwrap();
+    (draft.sync(b"").unwrap().advance().unwrap(), log)
+}
+
+pub fn stage_append(owner: &Owner, mut log: &FileWriter, bytes: &[u8]) -> Result<Synced, Error> {
+    let mut draft = owner.draft()?;
+    log.write_all(bytes)?;
+    draft.include(log)?;
+    draft.sync(b"")
+}
+
+pub fn append(owner: &Owner, log: &FileWriter, bytes: &[u8]) -> Result<u64, Error> {
+    stage_append(owner, log, bytes)?.advance()
 }
 
 pub fn files(dir: &Path) -> Vec<PathBuf> {

@@ -151,10 +151,11 @@ fn a_state_of_an_earlier_release_needs_no_record() {
     assert_eq!(site.open("disk").unwrap().1, "new");
 }
 
+/// This is a limit: no record has that gap, so nothing tells the file from an acked one.
 #[test]
-#[should_panic(expected = "a stray is listed")]
-fn known_issue_a_stray_stays_if_its_gap_was_never_recorded() {
+fn a_stray_stays_if_its_gap_was_never_recorded() {
     let site = Site::new();
     leave_a_file(&fenced_by_release_0_3(&site));
-    assert_eq!(labels_after_a_claim(&site).unwrap(), ["note"], "a stray is listed");
+    assert_eq!(labels_after_a_claim(&site).unwrap(), ["stray", "note"]);
+    assert_eq!(site.open("disk").unwrap().1, "new");
 }

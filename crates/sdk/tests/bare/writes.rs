@@ -1,8 +1,6 @@
-use crate::{Site, bytes_read, files, load, save, stage};
-use rustix::fs::{FlockOperation, fcntl_lock};
+use crate::{Site, files, load, save, stage, start_log};
 use std::fs;
 use std::io::Write;
-use std::os::unix::fs::FileExt;
 use std::time::Duration;
 use tallyguard_protocol::record::WINDOW;
 use tallyguard_sdk::bare::{Boot, Draft, Owner};
@@ -60,7 +58,7 @@ fn a_draft_that_is_dropped_superseded_or_empty_changes_nothing() {
     for label in ["", "../outside", "é", &"x".repeat(65)] {
         assert_eq!(draft.create(label).unwrap_err().code(), Code::BadRequest);
     }
-    let stranger = tempfile::tempfile().unwrap();
+    let (_, stranger) = start_log(&Site::new().open("disk").unwrap().0, b"");
     assert_eq!(draft.include(&stranger).unwrap_err().code(), Code::BadRequest);
     assert_eq!(draft.sync(b"no files").unwrap_err().code(), Code::BadRequest);
     owner.close().unwrap();
@@ -91,31 +89,25 @@ fn later_states_can_append_to_a_log_that_this_instance_created() {
 }
 
 #[test]
-fn only_a_file_whose_every_failed_write_would_be_heard_of_can_be_included() {
+fn only_this_instances_writers_can_be_included_and_no_other_file_stays_open() {
     let site = Site::new();
-    let inherited = save(&site.open("disk").unwrap().0, "earlier").unwrap();
-    let (owner, _) = site.open("disk").unwrap();
-    let include = |file: &fs::File| owner.draft()?.include(file);
-    let inherited = owner.open(inherited, "note").unwrap();
-    assert_eq!(include(&inherited).unwrap_err().code(), Code::BadRequest);
-
-    let mut draft = owner.draft().unwrap();
-    let [open, closed] = ["open", "closed"].map(|label| draft.create(label).unwrap());
+    let mut draft = site.open("disk").unwrap().0.draft().unwrap();
+    let predecessors = draft.create("log").unwrap();
     let born = draft.sync(b"").unwrap().advance().unwrap();
-    drop(closed);
+    let owner = site.open_on(born, "log");
+    let include = |file| owner.draft()?.include(file);
+    assert_eq!(include(&predecessors).unwrap_err().code(), Code::BadRequest);
+
+    let (_, open) = start_log(&owner, b"");
     for _ in 0..200 {
-        let mut draft = owner.draft().unwrap();
-        draft.create("object").unwrap();
-        draft.sync(b"").unwrap().advance().unwrap();
+        start_log(&owner, b"closed");
     }
     include(&open).unwrap();
-    let reopened = owner.open(born, "closed").unwrap();
-    assert_eq!(include(&reopened).unwrap_err().code(), Code::BadRequest);
 
     let targets = fs::read_dir("/proc/self/fd").unwrap().flat_map(|it| it?.path().read_link());
     let dir = site.dir("disk").canonicalize().unwrap();
     let held = targets.filter(|target| target.parent() == Some(&dir)).count();
-    assert_eq!(held, 4, "the test holds three files, and the SDK only the one that can grow");
+    assert_eq!(held, 2, "one for each writer");
 }
 
 #[test]
@@ -221,162 +213,6 @@ fn no_state_is_acked_with_a_file_that_is_about_to_be_removed() {
 }
 
 #[test]
-fn no_state_is_acked_once_a_backup_has_overwritten_its_log() {
-    #[derive(PartialEq)]
-    enum Next {
-        Append,
-        OtherFile,
-        OtherLaunch,
-    }
-    let cases = || [Next::Append, Next::OtherFile, Next::OtherLaunch];
-    for (padding, next) in [0, 20_000].into_iter().flat_map(|it| cases().map(|next| (it, next))) {
-        let site = Site::new();
-        let (mut owner, _) = site.open("disk").unwrap();
-        let mut first = owner.draft().unwrap();
-        let log = first.create("log").unwrap();
-        log.set_len(padding).unwrap();
-        let born = first.sync(b"").unwrap().advance().unwrap();
-        let append = |owner: &Owner, at| {
-            let mut draft = owner.draft()?;
-            log.write_all_at(b"x", at)?;
-            draft.include(&log)?;
-            draft.sync(b"")?.advance()
-        };
-        append(&owner, 0).unwrap();
-        site.copy("disk", "backup");
-        append(&owner, 1).unwrap();
-        if next == Next::OtherLaunch {
-            let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
-            owner = boot.open(|head| Ok((head.verify(b"")?, head.open(born, "log")?))).unwrap().0;
-        }
-        site.copy("backup", "disk");
-        let written = if next == Next::Append { append(&owner, 2) } else { save(&owner, "") };
-        assert_eq!(written.unwrap_err().code(), Code::Io);
-    }
-}
-
-#[test]
-fn no_successor_acks_once_a_backup_has_overwritten_a_log_that_no_draft_included() {
-    let site = Site::new();
-    let (old, _) = site.open("disk").unwrap();
-    let mut first = old.draft().unwrap();
-    let mut log = first.create("log").unwrap();
-    log.write_all(b"the first record").unwrap();
-    let born = first.sync(b"").unwrap().advance().unwrap();
-    site.copy("disk", "backup");
-    log.write_all(b"a record that the program syncs").unwrap();
-    log.sync_data().unwrap();
-    save(&old, "an index of both").unwrap();
-
-    let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
-    let (new, _) = boot.open(|head| head.open(born, "log").and_then(|_| load(head))).unwrap();
-    site.copy("backup", "disk");
-    assert_eq!(save(&new, "new").map_err(|it| it.code()), Err(Code::Io));
-}
-
-#[test]
-fn a_program_may_cut_the_zeros_off_its_log_but_nobody_may_off_a_file_that_it_has_closed() {
-    for (is_open, is_included, has_successor) in
-        [(true, true, false), (true, false, false), (true, false, true), (false, false, false)]
-    {
-        let site = Site::new();
-        let (mut owner, _) = site.open("disk").unwrap();
-        let mut first = owner.draft().unwrap();
-        let log = first.create("log").unwrap();
-        log.write_all_at(&[[1; 32], [0; 32]].concat(), 0).unwrap();
-        let log = is_open.then_some(log);
-        let born = first.sync(b"").unwrap().advance().unwrap();
-        if has_successor {
-            let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
-            owner = boot.open(|head| Ok((head.verify(b"")?, head.open(born, "log")?))).unwrap().0;
-        }
-        let mut next = owner.draft().unwrap();
-        log.iter().filter(|_| is_included).for_each(|log| next.include(log).unwrap());
-        fs::write(&files(&site.dir("disk"))[0], [1; 32]).unwrap();
-        next.create("log").unwrap();
-        let synced = next.sync(b"").map(drop).map_err(|it| it.code());
-        assert_eq!(synced, if is_open { Ok(()) } else { Err(Code::Io) });
-    }
-}
-
-#[test]
-fn a_program_may_take_back_an_append_that_it_never_advanced_to() {
-    let site = Site::new();
-    let (owner, _) = site.open("disk").unwrap();
-    let mut first = owner.draft().unwrap();
-    let mut log = first.create("log").unwrap();
-    log.write_all(b"kept").unwrap();
-    first.sync(b"").unwrap().advance().unwrap();
-    let mut abandoned = owner.draft().unwrap();
-    log.write_all(b"taken back").unwrap();
-    abandoned.include(&log).unwrap();
-    drop(abandoned.sync(b"").unwrap());
-    log.set_len(4).unwrap();
-    save(&owner, "goes on").unwrap();
-}
-
-#[test]
-fn short_records_may_follow_a_long_one_that_was_cut_off_or_zeroed() {
-    write_short_records_after(|log| log.set_len(4));
-    write_short_records_after(|log| log.write_all_at(&[0; 40], 4));
-}
-
-/// Expected to fail: the next advance takes the rest of the long record for data.
-#[test]
-#[should_panic = "has been overwritten"]
-fn known_issue_short_records_may_be_written_over_a_long_one_that_was_never_advanced_to() {
-    write_short_records_after(|_| Ok(()));
-}
-
-/// `take_back` gets a log with 4 acked bytes, and 40 that no advance has covered.
-fn write_short_records_after(take_back: fn(&fs::File) -> std::io::Result<()>) {
-    let site = Site::new();
-    let (owner, _) = site.open("disk").unwrap();
-    let mut first = owner.draft().unwrap();
-    let mut log = first.create("log").unwrap();
-    log.write_all(b"kept").unwrap();
-    first.sync(b"").unwrap().advance().unwrap();
-    log.write_all(&[1; 40]).unwrap();
-    take_back(&log).unwrap();
-    for at in (4..54).step_by(5) {
-        let mut draft = owner.draft().unwrap();
-        log.write_all_at(b"short", at).unwrap();
-        draft.include(&log).unwrap();
-        draft.sync(b"").map_err(|error| error.to_string()).unwrap().advance().unwrap();
-    }
-}
-
-#[test]
-fn a_program_may_take_a_record_lock_on_the_whole_of_its_log() {
-    let site = Site::new();
-    let (owner, _) = site.open("disk").unwrap();
-    let mut draft = owner.draft().unwrap();
-    let mut log = draft.create("log").unwrap();
-    log.write_all(b"record").unwrap();
-    draft.sync(b"").unwrap().advance().unwrap();
-    fcntl_lock(&log, FlockOperation::NonBlockingLockExclusive).unwrap();
-}
-
-#[test]
-fn a_draft_may_read_a_file_that_it_has_not_finished() {
-    let site = Site::new();
-    let (owner, _) = site.open("disk").unwrap();
-    let mut draft = owner.draft().unwrap();
-    let file = draft.create("index").unwrap();
-    file.write_all_at(b"first try", 0).unwrap();
-    owner.open(draft.counter(), "index").unwrap();
-    file.set_len(0).unwrap();
-    file.write_all_at(b"other", 0).unwrap();
-    draft.sync(b"").unwrap().advance().unwrap();
-    file.write_all_at(b"x", 4).unwrap();
-    assert_eq!(
-        save(&owner, "lost").unwrap_err().code(),
-        Code::Io,
-        "it is checked from its sync on"
-    );
-}
-
-#[test]
 fn an_old_instance_that_removes_what_it_had_retired_does_not_stop_its_successor() {
     write_after_the_old_instance_has_removed_a_file(|_, old| save(old, "retired").unwrap());
 }
@@ -426,66 +262,6 @@ fn a_file_is_still_checked_if_the_state_that_retired_it_never_landed() {
         }
         fs::remove_file(&files(&site.dir("disk"))[0]).unwrap();
         assert_eq!(add(&owner).unwrap_err().code(), Code::Io);
-    }
-}
-
-#[test]
-fn an_overwritten_log_is_noticed_however_far_apart_its_records_are() {
-    // The last log is sparse, and too long to be read.
-    for (page, zeros, length) in
-        [(8 << 10, 1 << 20, 1 << 20), (2 << 20, 16 << 20, 16 << 20), (1 << 30, 0, 1 << 40)]
-    {
-        let site = Site::new();
-        let (owner, _) = site.open("disk").unwrap();
-        let mut first = owner.draft().unwrap();
-        let mut log = first.create("log").unwrap();
-        log.write_all(&vec![0; zeros]).unwrap();
-        log.set_len(length).unwrap();
-        first.sync(b"").unwrap().advance().unwrap();
-        let append = |pages: &[u64]| {
-            let mut draft = owner.draft()?;
-            pages.iter().try_for_each(|n| log.write_all_at(b"x", n * page))?;
-            draft.include(&log)?;
-            draft.sync(b"")?.advance()
-        };
-        append(&[0, 1, 2]).unwrap();
-        append(&[3]).unwrap();
-        // A backup from before that append has a zero there.
-        log.write_all_at(&[0], 3 * page).unwrap();
-        assert_eq!(append(&[4]).unwrap_err().code(), Code::Io);
-    }
-}
-
-#[test]
-fn an_overwritten_segment_is_noticed_after_its_records_have_used_up_its_zeros() {
-    for (more_zeros, boots_again) in [(0, false), (64, false), (0, true)] {
-        let site = Site::new();
-        let (mut owner, _) = site.open("disk").unwrap();
-        let mut draft = owner.draft().unwrap();
-        let mut log = draft.create("log").unwrap();
-        log.write_all(&[[1; 32], [0; 32]].concat()).unwrap();
-        let born = draft.sync(b"").unwrap().advance().unwrap();
-        let path = files(&site.dir("disk")).remove(0);
-        log.set_len(64 + more_zeros).unwrap();
-        let backup = fs::read(&path).unwrap();
-        let mut draft = owner.draft().unwrap();
-        log.write_all_at(&[2; 32], 32).unwrap();
-        draft.include(&log).unwrap();
-        draft.sync(b"").unwrap().advance().unwrap();
-        drop(log);
-        if boots_again {
-            let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
-            owner = boot.open(|head| Ok((head.verify(b"")?, head.open(born, "log")?))).unwrap().0;
-        }
-        let add_segment = || {
-            let mut draft = owner.draft()?;
-            draft.create("log")?;
-            draft.sync(b"")?.advance()
-        };
-        // The SDK lets go of a closed log at the next advance.
-        add_segment().unwrap();
-        fs::write(&path, backup).unwrap();
-        assert_eq!(add_segment().unwrap_err().code(), Code::Io);
     }
 }
 
@@ -593,34 +369,4 @@ fn the_list_of_a_state_that_never_landed_does_not_count_where_no_gap_was_recorde
     let owner = open();
     fs::remove_file(&files(&site.dir("disk"))[0]).unwrap();
     assert_eq!(add(&owner).unwrap_err().code(), Code::Io);
-}
-
-#[test]
-fn a_log_from_fallocate_is_not_read_again_and_again_once_a_backup_has_read_it() {
-    const ROOM: u64 = 64 << 20;
-    // On a disk, since a file system in memory cannot drop a page.
-    let scratch = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    let site = Site { scratch, ..Site::new() };
-    let (owner, _) = site.open("disk").unwrap();
-    let mut first = owner.draft().unwrap();
-    let log = first.create("log").unwrap();
-    rustix::fs::fallocate(&log, rustix::fs::FallocateFlags::empty(), 0, ROOM).unwrap();
-    first.sync(b"").unwrap().advance().unwrap();
-    let append = |at| {
-        let mut draft = owner.draft()?;
-        log.write_all_at(b"x", at)?;
-        draft.include(&log)?;
-        draft.sync(b"")?.advance()
-    };
-    for at in [0, 2] {
-        fs::read(&files(&site.dir("disk"))[0]).unwrap();
-        append(at).unwrap();
-        let before = bytes_read();
-        append(at + 1).unwrap();
-        assert!(bytes_read() - before < ROOM / 4);
-    }
-    // The end of the data is still found, however far into the room it is.
-    append(ROOM / 2).unwrap();
-    log.write_all_at(&[0], ROOM / 2).unwrap();
-    assert_eq!(append(ROOM / 2 + 1).unwrap_err().code(), Code::Io);
 }
