@@ -92,11 +92,6 @@ fn compile() -> Result<BpfProgram, BackendError> {
     for (call, cases) in allowed_in_some_cases() {
         calls.insert(call, cases.into_iter().map(rule).collect::<Result<_, _>>()?);
     }
-    // Landlock does not govern this call's path, so there must be none.
-    let no_path = SeccompCondition::new(4, SeccompCmpArgLen::Qword, SeccompCmpOp::Eq, 0)?;
-    let one_file = condition((1, !(FAN_MARK_ADD | FAN_MARK_REMOVE) as c_int, 0))?;
-    let own_events = condition((2, !(FAN_OPEN | FAN_MODIFY | FAN_CLOSE_WRITE) as c_int, 0))?;
-    calls.insert(SYS_fanotify_mark, vec![SeccompRule::new(vec![no_path, one_file, own_events])?]);
     // Libraries take this to mean an old kernel, and fall back, as from `clone3` to `clone`.
     let refusal = SeccompAction::Errno(ENOSYS as u32);
     let arch = std::env::consts::ARCH.try_into()?;
@@ -131,11 +126,6 @@ fn allowed_in_some_cases() -> Vec<(c_long, Vec<Case>)> {
     ];
     vec![
         (SYS_clone, vec![vec![(0, NAMESPACES, 0)]]),
-        // Such a group gets no descriptors or names, and holds up nobody's calls.
-        (
-            SYS_fanotify_init,
-            first_is_one_of(&[(FAN_REPORT_FID | FAN_CLOEXEC | FAN_NONBLOCK) as c_int]),
-        ),
         (SYS_fcntl, second_is_one_of(&commands)),
         (SYS_ioctl, second_is_one_of(&requests.map(|request| request as c_int))),
         // 0 is its own process group, which it cannot leave.

@@ -137,21 +137,16 @@ fn confined_python(mesh: &Mesh, script: &str) -> Process {
 }
 
 #[test]
-fn a_confined_program_may_watch_its_open_files_and_nothing_else() {
+fn a_confined_program_may_watch_no_file() {
     const WATCH: &str = "import ctypes, errno, os
 libc, file = ctypes.CDLL(None, use_errno=True), os.open(os.__file__, os.O_RDONLY)
 def outcome(result): return 'ok' if result >= 0 else errno.errorcode[ctypes.get_errno()]
-assert outcome(libc.fanotify_init(0x203, 0)) in ('ok', 'EMFILE')
-def mark(flags, events, path):
-    return outcome(libc.fanotify_mark(-1, flags, ctypes.c_uint64(events), file, path))
-ADD, MOUNT, MODIFY, CHILDREN = 1, 0x10, 2, 0x8000000
-print(mark(ADD, MODIFY, None), mark(ADD, MODIFY, b'/'), mark(ADD | MOUNT, MODIFY, None),
-      mark(ADD, MODIFY | CHILDREN, None), outcome(libc.fanotify_init(0, 0)))";
+print(outcome(libc.fanotify_init(0x203, 0)), outcome(libc.fanotify_mark(-1, 1, ctypes.c_uint64(2), file, None)))";
     let mesh = Dev::start(&["--nodes=3"]);
     limit_a_key(&mesh);
     let outcomes = confined_python(&mesh, WATCH).read_line();
-    // Others may have all of the user's groups, so it uses none. Only the filter says ENOSYS.
-    assert_eq!(outcomes.unwrap(), "EBADF ENOSYS ENOSYS ENOSYS ENOSYS");
+    // Only the filter says ENOSYS.
+    assert_eq!(outcomes.unwrap(), "ENOSYS ENOSYS");
 }
 
 #[test]

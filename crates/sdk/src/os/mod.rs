@@ -6,7 +6,6 @@ mod directory;
 mod held;
 mod host_log;
 mod inherited;
-mod intrusion;
 mod listeners;
 mod maker;
 mod needed;
