@@ -42,9 +42,14 @@ One older test of a race proved nothing: it used the same name in each round, an
 
 At level 7 a creation is one question to any member and one commit, where it was two commits. It writes one note where it wrote up to two for each cell, and none with `--request`.
 The note's removal is now synced, since a note that came back after a power cut would let a second tenant in.
+A lone cell's `--new` had no note before, so it makes three more syncs.
 
-One name in a mesh of two cells takes nine syncs, as before. In test builds on a machine at a load of 150, the median of 60 commands was 105 and 85 ms for release 0.6, and 92 and 78 ms now.
-Those runs alternated, but that load allows no finer reading than that it is not slower.
+These are medians of one `manifest program --new` for each name, in test builds of 08d1f618 and 93e4fcdf, run alternately on a quiet machine. No difference is larger than the spread.
+
+| Mesh | Syncs, before and after | Before, ms | After, ms |
+|---|---|---|---|
+| Two cells, 200 names | 9, 9 | 33.6, 35.1, 40.1 | 30.7, 35.3, 38.2 |
+| One cell, 100 names | 6, 9 | 35.3, 33.4, 40.4 | 34.2, 39.0, 41.2 |
 
 ## Names are ASCII
 
