@@ -2,6 +2,7 @@
 
 mod imports;
 mod layers;
+mod limits;
 mod links;
 mod names;
 mod node_image;
