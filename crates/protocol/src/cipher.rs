@@ -33,15 +33,32 @@ impl BlockCipher {
 
     /// Encrypts `text` in place, and returns the tag that must follow it.
     pub fn seal(&self, number: BlockNumber, text: &mut [u8]) -> impl AsRef<[u8]> + use<> {
-        let associated_data = Aad::from(self.associated_data);
-        let tag = self.key.seal_in_place_separate_tag(number.nonce(), associated_data, text);
+        self.seal_beside(self.associated_data, number, text)
+    }
+
+    /// The same, with a tag that covers `clear` in place of the cipher's own associated data.
+    pub fn seal_beside(
+        &self,
+        clear: &[u8],
+        number: BlockNumber,
+        text: &mut [u8],
+    ) -> impl AsRef<[u8]> + use<> {
+        let tag = self.key.seal_in_place_separate_tag(number.nonce(), Aad::from(clear), text);
         tag.expect("a block is under 64 GiB")
     }
 
     /// Decrypts a block and its tag in place. None unless this key sealed it at this number.
     pub fn open<'a>(&self, number: BlockNumber, sealed: &'a mut [u8]) -> Option<&'a [u8]> {
-        let opened =
-            self.key.open_in_place(number.nonce(), Aad::from(self.associated_data), sealed);
-        opened.ok().map(|text| &*text)
+        self.open_beside(self.associated_data, number, sealed)
+    }
+
+    /// The inverse of [`Self::seal_beside`].
+    pub fn open_beside<'a>(
+        &self,
+        clear: &[u8],
+        number: BlockNumber,
+        sealed: &'a mut [u8],
+    ) -> Option<&'a [u8]> {
+        self.key.open_in_place(number.nonce(), Aad::from(clear), sealed).ok().map(|text| &*text)
     }
 }

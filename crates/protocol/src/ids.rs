@@ -58,7 +58,7 @@ pub struct BadHex(usize);
 byte_names! {
     /// A BLAKE3 hash.
     Hash[32];
-    /// The tip of a volume's keyed hash chain.
+    /// The tip of a volume's hash chain.
     Digest[32];
     /// The hash of a cell's genesis rules. It outlives recoveries and key changes.
     Lineage[32];

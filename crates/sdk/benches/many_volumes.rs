@@ -33,7 +33,7 @@ struct Host {
 
 impl Disk for Host {
     fn submit(&self, op: DiskOp, done: Completion) {
-        self.queues.lock().unwrap().disk.push((op == DiskOp::List, done));
+        self.queues.lock().unwrap().disk.push((matches!(op, DiskOp::List { .. }), done));
     }
 }
 

@@ -3,8 +3,10 @@
 //! Nothing that a disk says is believed. An honest one is needed only to boot again.
 
 use crate::Fingerprint;
+use std::io;
 use std::time::Duration;
-use std::{fmt, io};
+pub use tallyguard_layout::{FileKind, FileName};
+use tallyguard_protocol::ids::{Digest, Hash};
 
 /// The last bytes of a disk. On a small disk it is an eighth.
 pub(crate) const KEPT_FOR_DELETIONS: u64 = 1 << 20;
@@ -17,7 +19,11 @@ pub enum DiskOp {
     /// Answered with [`DiskReply::Files`]: every name that [`FileName::parse`] accepts.
     /// Until a boot's next listing or its sync, a disk may go on reading out a file that has been removed
     /// since. Otherwise a boot must load faster than a live owner replaces its checkpoint.
-    List,
+    List {
+        /// The digest that the boot is looking for. A disk that checks files with `tallyguard-layout`
+        /// may list only those that it needs.
+        head: Digest,
+    },
     /// Answered with [`DiskReply::Bytes`]: short at the end of a file, empty if there is none.
     Read {
         /// The file to read.
@@ -37,6 +43,8 @@ pub enum DiskOp {
         offset: u64,
         /// Sealed blocks.
         bytes: Vec<u8>,
+        /// What they complete.
+        ends: Ends,
     },
     /// Syncs those of the files that exist, and the directory. No append may succeed until what is
     /// durable matches their fingerprints. A boot asks for this before each claim. Only the last counts:
@@ -68,6 +76,35 @@ pub enum DiskOp {
     /// Begins a healing, or another attempt at one. Nothing that follows rests on the files so far, so they
     /// are no longer checked. No other operation is outstanding.
     StartAfresh,
+}
+
+/// What an append completes, so that a disk with no key can check it before it answers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Ends {
+    /// More of the file is to come.
+    Nothing,
+    /// The whole file, which has this BLAKE3 hash.
+    File(Hash),
+    /// A record with this digest, to which the owner may advance once it has the answer.
+    ///
+    /// A disk may wait until it holds every file that the record needs. One of them can still be on its
+    /// way in the other [`Lane`], so that wait must hold up no other operation.
+    State(Digest),
+}
+
+/// What a disk may want to know of the mesh. It comes in this order, and before any operation that
+/// follows from it. Only the latest of several acks may be told.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum News {
+    /// This instance has won the volume, at the head of the last [`DiskOp::List`].
+    Claimed {
+        /// Its epoch. No file that it makes has a lower counter.
+        epoch: u64,
+    },
+    /// The mesh has held this digest, which an append of this instance ended in.
+    Acked(Digest),
+    /// The instance has ended, well or badly, and asks for nothing more.
+    Ended,
 }
 
 /// The files that new writes will rest on.
@@ -126,48 +163,4 @@ pub enum Lane {
     Main,
     /// Checkpoints, which must not hold up the log.
     Background,
-}
-
-/// A file of a volume. Names sort in the order of the chain.
-///
-/// No two instances share a counter, so no two write to one file.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct FileName {
-    /// Of a log's first write. A checkpoint's is one less than that of the log that it starts.
-    pub counter: u64,
-    /// What the file holds.
-    pub kind: FileKind,
-}
-
-/// The two kinds of a volume's files.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum FileKind {
-    /// One instance's writes, in order.
-    Log,
-    /// A whole state, which replaces the files before it.
-    Checkpoint,
-}
-
-impl FileName {
-    /// The checkpoint that this log starts from, if it starts from one.
-    pub(crate) fn its_checkpoint(self) -> Self {
-        Self { counter: self.counter.wrapping_sub(1), kind: FileKind::Checkpoint }
-    }
-
-    /// The inverse of `to_string`. Any other file in the directory is not the volume's.
-    pub fn parse(name: &str) -> Option<Self> {
-        let counter = u64::from_str_radix(name.split_once('.')?.0, 16).ok()?;
-        let candidates = [FileKind::Log, FileKind::Checkpoint].map(|kind| Self { counter, kind });
-        candidates.into_iter().find(|file| file.to_string() == name)
-    }
-}
-
-impl fmt::Display for FileName {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let extension = match self.kind {
-            FileKind::Log => "log",
-            FileKind::Checkpoint => "checkpoint",
-        };
-        write!(f, "{:016x}.{extension}", self.counter)
-    }
 }

@@ -291,6 +291,13 @@ impl Error {
     }
 }
 
+impl From<tallyguard_layout::MeshIsBehind> for Error {
+    fn from(proof: tallyguard_layout::MeshIsBehind) -> Self {
+        let advice = "Keep this disk as it is, and boot no older copy";
+        Refusal::MeshBehind.because(format_args!("{proof}. {advice}"))
+    }
+}
+
 impl From<NotAttested> for Error {
     fn from(why: NotAttested) -> Self {
         match why {

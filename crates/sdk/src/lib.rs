@@ -61,7 +61,7 @@ mod volume;
 mod wiped;
 
 pub use attest::{Attestation, BadAttestation, Expected, ExpectedCell, Position, Proof};
-pub use disk::{BootFiles, DiskOp, DiskReply, DiskResult, FileKind, FileName, Lane};
+pub use disk::{BootFiles, DiskOp, DiskReply, DiskResult, Ends, FileKind, FileName, Lane, News};
 pub use driver::{Completion, Disk, Inbox, Link};
 pub use ending::Ending;
 pub use error::{Code, Error, IoFailure, Refusal, Stall};
@@ -95,7 +95,7 @@ pub mod protocol {
     pub use tallyguard_protocol::frame::Session;
     pub use tallyguard_protocol::handshake::HandshakeError;
     pub use tallyguard_protocol::ids::{
-        CellId, Hash, Lineage, MachineTag, OwnerId, PublicKey, Route, VolumeId,
+        CellId, Digest, Hash, Lineage, MachineTag, OwnerId, PublicKey, Route, VolumeId,
     };
     pub use tallyguard_protocol::keys::Secret;
     pub use tallyguard_protocol::manifest::Manifest;

@@ -48,7 +48,7 @@ impl Files {
     /// `AlreadyExists` if an append would create a file that is there.
     pub fn perform(&mut self, op: DiskOp) -> DiskResult {
         match op {
-            DiskOp::List => return Ok(DiskReply::Files(self.0.keys().copied().collect())),
+            DiskOp::List { .. } => return Ok(DiskReply::Files(self.0.keys().copied().collect())),
             DiskOp::Read { file, offset, length } => {
                 let rest = self.0.get(&file).and_then(|bytes| bytes.get(offset as usize..));
                 let rest = rest.unwrap_or_default();
@@ -57,7 +57,7 @@ impl Files {
             DiskOp::Append { file, offset: 0, .. } if self.0.contains_key(&file) => {
                 return Err(ErrorKind::AlreadyExists.into());
             }
-            DiskOp::Append { file, offset: 0, bytes } => drop(self.0.insert(file, bytes)),
+            DiskOp::Append { file, offset: 0, bytes, .. } => drop(self.0.insert(file, bytes)),
             // As on a real disk, a file that was removed while open takes writes and keeps none.
             DiskOp::Append { file, bytes, .. } => {
                 self.0.entry(file).and_modify(|held| held.extend(bytes));

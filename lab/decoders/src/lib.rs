@@ -43,6 +43,8 @@ pub const TARGETS: &[Target] = &[
     node::NODE_LOG,
     node::ENDED_LOG,
     volume::VOLUME_FILES,
+    volume::LOG_SCANNER,
+    volume::KEYLESS_COPY,
     cell::PEER_MESSAGE,
     cell::LOG_RECORDS,
     cell::LOG_RECORDS_V1,

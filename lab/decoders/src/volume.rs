@@ -3,8 +3,11 @@
 use crate::Target;
 use crate::fixture::FIXTURE;
 use std::sync::LazyLock;
+use tallyguard_layout::{LogScanner, verify};
 use tallyguard_protocol::frame::Caller;
+use tallyguard_protocol::ids::{Digest, VolumeId};
 use tallyguard_protocol::keys::Secret;
+use tallyguard_protocol::record::VolumeState;
 use tallyguard_protocol::testbed::Testbed;
 use tallyguard_protocol::wire::Format;
 use tallyguard_sdk::instance::{Instance, Launch, Output, Purpose};
@@ -31,15 +34,9 @@ static WRITTEN: LazyLock<(MemoryCell, Files)> = LazyLock::new(|| {
 
 pub const VOLUME_FILES: Target = Target {
     name: "volume_files",
-    samples: || {
-        let file = |(name, bytes): (FileName, _)| (name.counter, name.kind == FileKind::Log, bytes);
-        vec![DIRECTORY.encode(&WRITTEN.1.0.clone().into_iter().map(file).collect::<Directory>())]
-    },
+    samples: directories,
     feed: |bytes| {
-        let Ok(directory) = DIRECTORY.decode::<Directory>(bytes) else { return false };
-        let kind = |log| if log { FileKind::Log } else { FileKind::Checkpoint };
-        let file = |(counter, log, bytes)| (FileName { counter, kind: kind(log) }, bytes);
-        let mut files = Files(directory.into_iter().map(file).collect());
+        let Some(mut files) = files_in(bytes) else { return false };
         let mut cell = WRITTEN.0.clone();
         let mut instance = launch(&cell, 2);
         run(&mut instance, &mut cell, &mut files);
@@ -58,6 +55,66 @@ pub const VOLUME_FILES: Target = Target {
         exact.is_ok()
     },
 };
+
+/// Any bytes as the last log, whole and in small pieces.
+pub const LOG_SCANNER: Target = Target {
+    name: "log_scanner",
+    samples: || vec![last_log().1.clone()],
+    feed: |bytes| {
+        let ((volume, head), (log, genuine)) = (volume_and_head(), last_log());
+        let scan = |piece_length: usize| {
+            let (mut scanner, mut found) = (LogScanner::new(volume, log), Vec::new());
+            for mut piece in bytes.chunks(piece_length) {
+                while let Ok(Some(record)) = scanner.next_record(&mut piece) {
+                    found.push((record.digest, record.log.length));
+                }
+            }
+            (found, scanner.next_record(&mut &[][..]))
+        };
+        let whole = scan(usize::MAX);
+        assert_eq!(whole, scan(1 + bytes.len() % 17), "the pieces made a difference");
+        let has_head = whole.0.iter().any(|(digest, _)| *digest == head);
+        assert_eq!(has_head, bytes.starts_with(genuine), "only the true log has the head");
+        has_head
+    },
+};
+
+pub const KEYLESS_COPY: Target = Target {
+    name: "keyless_copy",
+    samples: directories,
+    feed: |bytes| {
+        let (Some(files), (volume, head)) = (files_in(bytes), volume_and_head()) else {
+            return false;
+        };
+        let names = Vec::from_iter(files.0.keys().copied());
+        let is_whole = verify(volume, head, &names, |file| Ok(&files.0[&file][..])).is_ok();
+        let has = |(file, genuine): (_, &Vec<u8>)| files.0[file].starts_with(genuine);
+        assert!(!is_whole || WRITTEN.1.0.iter().all(has), "a wrong copy was verified");
+        is_whole
+    },
+};
+
+fn directories() -> Vec<Vec<u8>> {
+    let file = |(name, bytes): (FileName, _)| (name.counter, name.kind == FileKind::Log, bytes);
+    vec![DIRECTORY.encode(&WRITTEN.1.0.clone().into_iter().map(file).collect::<Directory>())]
+}
+
+fn files_in(bytes: &[u8]) -> Option<Files> {
+    let kind = |log| if log { FileKind::Log } else { FileKind::Checkpoint };
+    let file = |(counter, log, bytes)| (FileName { counter, kind: kind(log) }, bytes);
+    Some(Files(DIRECTORY.decode::<Directory>(bytes).ok()?.into_iter().map(file).collect()))
+}
+
+fn last_log() -> (FileName, &'static Vec<u8>) {
+    WRITTEN.1.0.last_key_value().map(|(file, bytes)| (*file, bytes)).unwrap()
+}
+
+fn volume_and_head() -> (VolumeId, Digest) {
+    match WRITTEN.0.volumes.first_key_value() {
+        Some((volume, VolumeState::Live(record))) => (*volume, record.digest),
+        other => panic!("the volume is {other:?}"),
+    }
+}
 
 /// Instances differ in `number`, which also stands in for their entropy.
 fn launch(cell: &MemoryCell, number: u8) -> Instance {

@@ -8,7 +8,9 @@ use std::fs;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use tallyguard_sdk::enclave::Dir;
-use tallyguard_sdk::{BootFiles, Directory, DiskOp, DiskResult, FileKind, FileName, Fingerprint};
+use tallyguard_sdk::{
+    BootFiles, Directory, DiskOp, DiskResult, Ends, FileKind, FileName, Fingerprint,
+};
 
 fn files(dir: &Path) -> Vec<PathBuf> {
     let mut files: Vec<_> = fs::read_dir(dir).unwrap().map(|file| file.unwrap().path()).collect();
@@ -172,7 +174,14 @@ fn with_a_file_to_replace(test: impl FnOnce(&Path, &(dyn Fn() -> DiskResult + Sy
     let Some(small) = SmallDisk::mount(&scratch.path().join("small"), 3) else { return };
     let owner = Directory::new(Dir::at(&small.path).unwrap());
     let [old, new] = [1, 2].map(|counter| FileName { counter, kind: FileKind::Checkpoint });
-    let append = |file| owner.perform(DiskOp::Append { file, offset: 0, bytes: vec![1; 2 << 20] });
+    let append = |file| {
+        owner.perform(DiskOp::Append {
+            file,
+            offset: 0,
+            bytes: vec![1; 2 << 20],
+            ends: Ends::Nothing,
+        })
+    };
     append(old).unwrap();
     let replace = || owner.perform(DiskOp::Remove(vec![old])).and_then(|_| append(new));
     test(&small.path.join(old.to_string()), &replace);

@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf};
 use toml::Table;
 
 /// A crate may use only those before it. The trusted ones end with `node`.
-const PRODUCT: [&str; 23] = [
+const PRODUCT: [&str; 24] = [
     "protocol",
+    "layout",
     "io",
     "enclave",
     "platform",

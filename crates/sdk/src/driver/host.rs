@@ -1,7 +1,7 @@
 //! The host's network, timer and disk, as a volume sees them. None of them is trusted.
 
 use super::{Driver, DriverState};
-use crate::disk::{DiskOp, DiskResult, Lane};
+use crate::disk::{DiskOp, DiskResult, Lane, News};
 use crate::recovery_watch::RecoveryWatch;
 use std::sync::Weak;
 use std::task::{Poll, Waker};
@@ -41,6 +41,10 @@ pub trait Disk: Send + Sync + 'static {
     ///
     /// Operations may finish in any order. No two that are outstanding write to one file.
     fn submit(&self, op: DiskOp, done: Completion);
+
+    /// Takes news of the mesh, which a directory has no use for. The volume's lock is held, so it must
+    /// neither block nor finish an operation.
+    fn note(&self, _news: News) {}
 }
 
 /// Where a [`Link`] delivers. It does not keep the volume alive.

@@ -1,6 +1,5 @@
 //! The writes that are to become one record.
 
-use crate::format::chain::Trailer;
 use crate::format::file::Block;
 use crate::store::StorePage;
 use tallyguard_protocol::ids::Digest;
@@ -34,7 +33,7 @@ impl Batch {
         Self {
             first,
             last,
-            block: Block::with_capacity(Trailer::USUAL_LEN),
+            block: Block::for_record(0),
             snapshot: None,
             unlogged: None,
             limit: usize::MAX,

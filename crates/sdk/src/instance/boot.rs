@@ -80,7 +80,7 @@ impl DiskCheck {
         }
         self.head = claimant.begin_check()?;
         self.stage = CheckStage::Listing;
-        Some(DiskOp::List)
+        Some(DiskOp::List { head: self.head.digest })
     }
 
     pub fn disk_done(&mut self, reply: DiskReply, claimant: &mut Claimant) -> CheckProgress {

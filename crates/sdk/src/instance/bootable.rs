@@ -4,19 +4,18 @@
 //! the host may remove any. So it reads each new checkpoint, and looks at the end of every other file.
 
 use super::cursor::Cursor;
-use super::replay::Loaded;
-use crate::Fingerprint;
+use super::replay::{Loaded, Source};
 use crate::disk::{DiskOp, FileName};
 use crate::format::Keys;
-use crate::format::chain::CheckpointHasher;
-use crate::format::file::{HEADER_LEN, Reader};
+use crate::format::reader::Reader;
+use tallyguard_layout::block::HEADER_LEN;
 use tallyguard_protocol::ids::Hash;
 
 /// How far a checkpoint has been read.
 enum CheckpointRead {
     Header,
-    Blocks(Box<Cursor>, Box<CheckpointHasher>),
-    Whole(Hash, Fingerprint),
+    Blocks(Box<Cursor>),
+    Whole(Hash, Source),
     Damaged,
 }
 
@@ -34,7 +33,7 @@ impl BootableCheck {
     /// With `reads_ahead`, it also reads a checkpoint that no record names yet.
     pub fn begin(&mut self, reads_ahead: bool) {
         (self.reads_ahead, self.in_place, self.has_failed) = (reads_ahead, None, false);
-        if let Some((_, CheckpointRead::Blocks(cursor, _))) = &mut self.checkpoint {
+        if let Some((_, CheckpointRead::Blocks(cursor))) = &mut self.checkpoint {
             cursor.may_have_more = true;
         }
     }
@@ -63,10 +62,10 @@ impl BootableCheck {
                 return Some(read);
             }
             loaded.recorded = None;
-            if let Some((_, CheckpointRead::Whole(hash, used))) = self.checkpoint
+            if let Some((_, CheckpointRead::Whole(hash, source))) = self.checkpoint
                 && hash == recorded
             {
-                loaded.start_from(file, used);
+                loaded.start_from(source);
             }
         }
         let next = loaded.sources.last()?.file.its_checkpoint();
@@ -78,7 +77,7 @@ impl BootableCheck {
         self.checkpoint.take_if(|it| it.0 != file);
         match &self.checkpoint.get_or_insert((file, CheckpointRead::Header)).1 {
             CheckpointRead::Header => Some(DiskOp::Read { file, offset: 0, length: HEADER_LEN }),
-            CheckpointRead::Blocks(cursor, _) => cursor.may_have_more.then(|| cursor.next_read()),
+            CheckpointRead::Blocks(cursor) => cursor.may_have_more.then(|| cursor.next_read()),
             CheckpointRead::Whole(..) | CheckpointRead::Damaged => None,
         }
     }
@@ -96,18 +95,19 @@ impl BootableCheck {
 
 impl CheckpointRead {
     fn after(self, keys: &Keys, file: FileName, bytes: Vec<u8>) -> Self {
-        let Self::Blocks(mut cursor, mut hasher) = self else {
-            let Ok(Some((reader, digest))) = Reader::open(keys, file, &bytes) else {
+        let Self::Blocks(mut cursor) = self else {
+            let Ok(Some((reader, _))) = Reader::open(keys, file, &bytes) else {
                 return Self::Damaged;
             };
-            return Self::Blocks(Cursor::new(file, reader), CheckpointHasher::new(digest).into());
+            return Self::Blocks(Cursor::new(file, reader));
         };
         cursor.feed(bytes);
+        let reader = &mut cursor.reader;
         loop {
-            match cursor.reader.next_block() {
-                Ok(Some([])) => return Self::Whole(hasher.finish(), cursor.reader.fingerprint()),
-                Ok(Some(run)) => hasher.add(run),
-                Ok(None) => return Self::Blocks(cursor, hasher),
+            match reader.next_block() {
+                Ok(Some([])) => return Self::Whole(reader.checkpoint_hash(), Source::of(reader)),
+                Ok(Some(_)) => {}
+                Ok(None) => return Self::Blocks(cursor),
                 Err(_) => return Self::Damaged,
             }
         }

@@ -12,11 +12,12 @@
 
 use crate::disk::{DiskOp, FileName};
 use crate::format::Keys;
-use crate::format::chain::CheckpointHasher;
-use crate::format::file::{Block, Writer};
+use crate::format::file::Block;
+use crate::format::writer::Writer;
 use crate::limits::MAX_VALUE;
 use crate::store::StorePage;
-use tallyguard_protocol::ids::{Digest, Hash};
+use tallyguard_layout::Listed;
+use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::planted::Bug;
 
 /// Sealing a piece holds up the volume's calls, and syncing it holds up the log's syncs.
@@ -32,7 +33,8 @@ pub(super) struct Checkpoint {
     writer: Option<Writer>,
     unsealed: std::vec::IntoIter<StorePage>,
     pages: usize,
-    hasher: CheckpointHasher,
+    /// Known once the last piece is sealed.
+    listed: Option<Listed>,
     pub flushed_bytes: usize,
     /// Its first piece has been synced, so the file with its name is this instance's.
     exists: bool,
@@ -51,7 +53,7 @@ impl Checkpoint {
             writer: Some(Writer::create(keys, file, digest)),
             pages: pages.len(),
             unsealed: pages.into_iter(),
-            hasher: CheckpointHasher::new(digest),
+            listed: None,
             flushed_bytes: 0,
             exists: false,
             is_small: false,
@@ -76,11 +78,11 @@ impl Checkpoint {
             for page in self.unsealed.by_ref().take(count) {
                 block.buffer().extend_from_slice(page.bytes());
             }
-            self.hasher.add(block.plaintext());
             writer.seal(block);
         }
         if self.unsealed.len() == 0 {
             writer.seal(Block::with_capacity(0));
+            self.listed = Some(writer.finish());
         }
     }
 
@@ -125,11 +127,11 @@ impl Checkpoint {
         (self.is_small || self.is_whole) && self.recorded_at.is_none()
     }
 
-    /// The hash, if the record that ends at `counter` is the one to carry it.
-    pub fn record_at(&mut self, counter: u64) -> Option<Hash> {
+    /// Its line in the inventory, if the record that ends at `counter` is the first to carry its hash.
+    pub fn record_at(&mut self, counter: u64) -> Option<Listed> {
         self.awaits_record().then(|| {
             self.recorded_at = Some(counter);
-            self.hasher.finish()
+            self.listed.expect("a small or whole checkpoint has been sealed")
         })
     }
 

@@ -19,9 +19,9 @@
 use super::channel::{Heard, MeshChannel, too_low};
 use super::standby::StandbyRole;
 use super::takeover::Takeover;
-use super::witness::Witness;
 use super::{Outputs, Purpose};
 use crate::{Code, Error, Stall, StandbyState};
+use tallyguard_layout::Witness;
 use tallyguard_protocol::record::{Command, Record};
 
 /// How often a boot starts again because another instance changed the volume under it.
@@ -218,7 +218,12 @@ impl Claimant {
             standby.follows = Some(self.head);
         }
         // Another history says nothing about what this mesh has acked.
-        let ahead = self.witness.check(&self.head).err().filter(|_| refused != Some(Code::Forked));
+        let ahead = self
+            .witness
+            .check(&self.head)
+            .err()
+            .map(Error::from)
+            .filter(|_| refused != Some(Code::Forked));
         self.has_lost |= ahead.is_some();
         if checked.is_ok() && self.purpose == Purpose::Verify {
             self.provisional = Some(self.head);

@@ -1,7 +1,8 @@
 //! A sealed file that is being read through, a large piece at a time.
 
 use crate::disk::{DiskOp, FileName};
-use crate::format::file::Reader;
+use crate::format::reader::Reader;
+use tallyguard_layout::Witness;
 
 const READ_BYTES: usize = 1 << 20;
 
@@ -26,6 +27,17 @@ impl Cursor {
         self.may_have_more = bytes.len() >= READ_BYTES;
         self.offset += bytes.len() as u64;
         self.reader.feed(&bytes);
+    }
+
+    /// Shows `witness` every record that has been fed. Returns whether to read on.
+    pub fn show_records_to(&mut self, witness: &mut Witness) -> bool {
+        loop {
+            match self.reader.next_record() {
+                Ok(Some(record)) => record.show_to(witness),
+                Ok(None) => return self.may_have_more,
+                Err(_) => return false,
+            }
+        }
     }
 
     /// Whether the file may go on past the last block that was opened.

@@ -11,13 +11,13 @@
 
 use super::cursor::Cursor;
 use super::replay::{Loaded, Replay, Source};
-use super::witness::Witness;
 use crate::disk::{DiskOp, FileKind, FileName};
 use crate::format::Keys;
-use crate::format::chain::{CheckpointHasher, counter_of};
-use crate::format::file::{Damage, HEADER_LEN, Reader};
+use crate::format::reader::Reader;
 use crate::limits::MAX_LIVE;
 use crate::{Error, Refusal};
+use tallyguard_layout::block::HEADER_LEN;
+use tallyguard_layout::{Damage, Witness, counter_of};
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::Record;
@@ -39,7 +39,7 @@ struct Stretch {
 /// What the outstanding read is for.
 enum ReadPurpose {
     Header(FileName),
-    Checkpoint(Box<Cursor>, Box<CheckpointHasher>),
+    Checkpoint(Box<Cursor>),
     Log(Box<Cursor>, Digest),
     /// The rest of the last log, past the head. Its records tell what had been acked.
     Tail(Box<Cursor>),
@@ -72,12 +72,13 @@ impl Loader {
         witness: Witness,
         kept: Loaded,
     ) -> (Self, Result<LoadStep, Error>) {
-        let (earlier, later) =
-            files.split_at(files.partition_point(|file| file.counter <= counter_of(head.digest)));
+        let chained = files.iter().copied().filter(|file| !file.is_segment());
+        let (earlier, later): (_, Vec<_>) =
+            chained.partition(|file| file.counter <= counter_of(head.digest));
         let mut loader = Self {
             head,
             witness,
-            earlier: earlier.to_vec(),
+            earlier,
             beyond: later.first().copied(),
             stretches: Vec::new(),
             reading: None,
@@ -104,7 +105,7 @@ impl Loader {
     pub fn resume(&mut self, keys: &Keys, bytes: Vec<u8>) -> Result<LoadStep, Error> {
         match self.reading.take().expect("a read is outstanding") {
             ReadPurpose::Header(file) => self.take_header(keys, file, bytes),
-            ReadPurpose::Checkpoint(cursor, hash) => self.restore(keys, cursor, hash, bytes),
+            ReadPurpose::Checkpoint(cursor) => self.restore(keys, cursor, bytes),
             ReadPurpose::Log(cursor, to) => self.replay(keys, cursor, to, bytes),
             ReadPurpose::Tail(mut cursor) => {
                 cursor.feed(bytes);
@@ -139,7 +140,7 @@ impl Loader {
             &ReadPurpose::Header(file) | &ReadPurpose::Beyond(file) => {
                 DiskOp::Read { file, offset: 0, length: HEADER_LEN }
             }
-            ReadPurpose::Checkpoint(cursor, _)
+            ReadPurpose::Checkpoint(cursor)
             | ReadPurpose::Log(cursor, _)
             | ReadPurpose::Tail(cursor) => cursor.next_read(),
         };
@@ -165,7 +166,7 @@ impl Loader {
         let checkpoint = self.stretches.last().map(|stretch| stretch.file.its_checkpoint());
         let leads_on = |file: &FileName| match file.kind {
             FileKind::Log => file.counter <= counter_of(wanted),
-            FileKind::Checkpoint => Some(*file) == checkpoint,
+            _ => Some(*file) == checkpoint,
         };
         while self.earlier.pop_if(|file| !leads_on(file)).is_some() {}
         match (self.earlier.pop(), self.beyond) {
@@ -190,13 +191,12 @@ impl Loader {
                 self.walk_back(keys)
             }
             (FileKind::Checkpoint, Ok(Some((reader, digest)))) if digest == self.wanted() => {
-                let hasher = Box::new(CheckpointHasher::new(digest));
-                self.read(ReadPurpose::Checkpoint(Cursor::new(file, reader), hasher))
+                self.read(ReadPurpose::Checkpoint(Cursor::new(file, reader)))
             }
             (FileKind::Log, Err(damage)) => Err(corrupt(file, damage)),
             (_, Err(damage)) if self.earlier.is_empty() => Err(corrupt(file, damage)),
             // A crash can leave a checkpoint in any state, but then what it replaces remains.
-            (FileKind::Checkpoint, _) | (FileKind::Log, Ok(None)) => self.walk_back(keys),
+            _ => self.walk_back(keys),
         }
     }
 
@@ -204,7 +204,6 @@ impl Loader {
         &mut self,
         keys: &Keys,
         mut cursor: Box<Cursor>,
-        mut hasher: Box<CheckpointHasher>,
         bytes: Vec<u8>,
     ) -> Result<LoadStep, Error> {
         cursor.feed(bytes);
@@ -214,18 +213,12 @@ impl Loader {
             match block {
                 Some([]) => {
                     self.replay.reached = self.wanted();
-                    self.replay.unproven = Some(hasher.finish());
-                    let (file, used) = (cursor.file, cursor.reader.fingerprint());
-                    self.replay.loaded.sources.push(Source { file, used, has_tail: false });
+                    self.replay.unproven = Some(cursor.reader.checkpoint_hash());
+                    self.replay.loaded.sources.push(Source::of(&cursor.reader));
                     return self.next_log(keys);
                 }
-                Some(run) => {
-                    hasher.add(run);
-                    self.replay.loaded.store.restore(run);
-                }
-                None if cursor.may_have_more => {
-                    return self.read(ReadPurpose::Checkpoint(cursor, hasher));
-                }
+                Some(run) => self.replay.loaded.store.restore(run),
+                None if cursor.may_have_more => return self.read(ReadPurpose::Checkpoint(cursor)),
                 None => break,
             }
         }
@@ -260,26 +253,32 @@ impl Loader {
         let file = cursor.file;
         cursor.feed(bytes);
         while counter_of(self.replay.reached) < counter_of(to) {
-            match cursor.reader.next_block() {
+            match cursor.reader.next_record() {
+                Ok(Some(record)) if record.rests_on_more => {
+                    return Err(corrupt(
+                        file,
+                        "needs segments or stores, which this release lacks",
+                    ));
+                }
                 Ok(Some(record)) => {
-                    self.witness.note_record(record);
-                    self.replay.apply(keys, file, record)
+                    record.show_to(&mut self.witness);
+                    self.replay.apply(file, &record);
                 }
                 Ok(None) if cursor.may_have_more => return self.read(ReadPurpose::Log(cursor, to)),
                 Ok(None) | Err(Damage::Zeros) => break,
-                Err(damage) => Err(damage),
+                Err(damage) => return Err(corrupt(file, damage)),
             }
-            .map_err(|damage| corrupt(file, damage))?;
         }
-        let (used, has_tail) = (cursor.reader.fingerprint(), cursor.has_unopened_bytes());
-        self.replay.loaded.sources.push(Source { file, used, has_tail });
+        let mut source = Source::of(&cursor.reader);
+        source.has_tail = cursor.has_unopened_bytes();
+        self.replay.loaded.sources.push(source);
         self.replay.loaded.end = Some((self.replay.reached, cursor.reader.bookmark()));
         if self.replay.reached == self.head.digest {
             if Bug::StandbyAppliesUnackedRecords.is_planted()
                 && self.began_with_a_state()
-                && let Ok(Some(record)) = cursor.reader.next_block()
-                && self.replay.apply(keys, file, record).is_ok()
+                && let Ok(Some(record)) = cursor.reader.next_record()
             {
+                self.replay.apply(file, &record);
                 self.replay.reached = self.head.digest;
             }
             self.read_tail(keys, cursor)
@@ -290,7 +289,7 @@ impl Loader {
 
     fn read_tail(&mut self, keys: &Keys, mut cursor: Box<Cursor>) -> Result<LoadStep, Error> {
         // One ack past the head is proof enough, and a busy owner's log may never end.
-        if self.witness.note_records(&mut cursor) && self.witness.check(&self.head).is_ok() {
+        if cursor.show_records_to(&mut self.witness) && self.witness.check(&self.head).is_ok() {
             self.read(ReadPurpose::Tail(cursor))
         } else {
             self.next_log(keys)

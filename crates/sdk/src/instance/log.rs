@@ -5,20 +5,21 @@ use super::budget::DiskBudget;
 use super::checkpoint::Checkpoint;
 use super::deletion::DeletingWrite;
 use super::ownership::Ownership;
-use super::replay::Loaded;
+use super::replay::{Loaded, Source};
 use super::survey::FileSurvey;
-use super::witness::Witness;
 use super::{Output, Outputs};
 use crate::Error;
 use crate::disk::{DiskOp, DiskReply, FileKind, FileName, Lane};
 use crate::format::Keys;
-use crate::format::chain::Trailer;
+use crate::format::chain::unlogged;
 use crate::format::entry::KeyChange;
-use crate::format::file::{Block, Writer};
+use crate::format::file::Block;
+use crate::format::writer::RecordWriter;
 use crate::store::{Store, StorePage};
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
+use tallyguard_layout::{Clear, Inventory, Listed, Witness};
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::{Record, WINDOW};
@@ -54,7 +55,9 @@ pub(super) struct Log {
     /// The digest of the last record that was sealed.
     tip: Digest,
     /// None until the first write after the claim.
-    writer: Option<Writer>,
+    writer: Option<Box<RecordWriter>>,
+    /// What the tip rests on, beside that log.
+    listed: Vec<Listed>,
     /// The volume's own that the head needs or may need: never a successor's.
     files: Vec<FileName>,
     /// The volume's own that no head can ever need. They go before anything more is written.
@@ -110,10 +113,12 @@ impl Log {
         Self {
             keys,
             epoch,
-            backlog: VecDeque::new(),
+            // Left to itself it would grow to four, which most volumes never need.
+            backlog: VecDeque::with_capacity(1),
             backlog_bytes: 0,
             tip: claimed.digest,
             writer: None,
+            listed: loaded.sources.iter().map(Source::listed).collect(),
             files,
             dead,
             trims: loaded.trims().collect(),
@@ -178,7 +183,7 @@ impl Log {
         let open = self.backlog.pop_back_if(|batch| batch.is_open() && snapshot.is_none());
         let mut batch = open.unwrap_or_else(|| {
             self.budget.records_since_snapshot += 1;
-            let block = Block::with_capacity(length + Trailer::USUAL_LEN);
+            let block = Block::for_record(length);
             let limit = self.budget.limit(store);
             Batch {
                 first: counter,
@@ -237,8 +242,7 @@ impl Log {
     fn replace_backlog(&mut self, counter: u64, store: &Store) {
         self.backlog = VecDeque::from([Batch {
             snapshot: Some(self.take_snapshot(store)),
-            // No record is empty, so no replay of the older files can reach this.
-            unlogged: Some(self.keys.extend(self.tip, counter - 1, &[])),
+            unlogged: Some(unlogged(self.tip, counter - 1)),
             ..Batch::empty(counter, counter)
         }]);
         self.backlog_bytes = 0;
@@ -301,13 +305,14 @@ impl Log {
             return None;
         }
         if let Some(pages) = batch.snapshot.take() {
+            let ended = self.writer.take();
+            self.listed.extend(ended.map(|writer| writer.listed(self.tip)));
             let file = FileName { counter: batch.first, kind: FileKind::Log }.its_checkpoint();
             let checkpoint =
                 Checkpoint::new(&self.keys, file, batch.unlogged.unwrap_or(self.tip), pages);
             self.files.push(file);
             self.unlogged_checkpoint = batch.unlogged.map(|_| file).or(self.unlogged_checkpoint);
             self.checkpoint = Some(Box::new(checkpoint));
-            self.writer = None;
         }
         let may_go = self.checkpoint.as_ref().is_none_or(|checkpoint| {
             checkpoint.awaits_record()
@@ -319,27 +324,44 @@ impl Log {
     }
 
     fn seal(&mut self, batch: Batch, acked: u64) -> (Task, DiskOp) {
-        let Batch { first, last, mut block, unlogged, only_deletes, only_frees, .. } = batch;
+        let Batch { first, last, block, unlogged, only_deletes, only_frees, .. } = batch;
         (self.tip, self.is_reread) = (unlogged.unwrap_or(self.tip), false);
         self.backlog_bytes -= block.plaintext().len();
+        self.tip_only_deletes = only_deletes;
+        self.tip_may_fill_the_disk = only_frees || only_deletes && first == self.epoch + 1;
+        let inventory = self.inventory_at(last, acked);
+        let clear =
+            Clear { counter: last, acked: (acked > self.epoch).then_some(acked), inventory };
         let mut task = Task::Record;
         let writer = self.writer.get_or_insert_with(|| {
             let log = FileName { counter: first, kind: FileKind::Log };
             task = Task::NewLog(log);
             self.files.push(log);
-            Writer::create(&self.keys, log, self.tip)
+            Box::new(RecordWriter::create(&self.keys, log, self.tip))
         });
-        let checkpoint_hash = self.checkpoint.as_mut().and_then(|it| it.record_at(last));
-        self.tip_only_deletes = only_deletes;
-        self.tip_may_fill_the_disk = only_frees || only_deletes && first == self.epoch + 1;
-        let acked = (acked > self.epoch).then_some(acked);
-        Trailer { checkpoint_hash, acked, counter: last }.append_to(block.buffer());
-        self.tip = self.keys.extend(self.tip, last, block.plaintext());
-        writer.seal(block);
         let before = writer.flushed_bytes();
-        let append = writer.flush();
+        let append = writer.append(&mut self.tip, &clear, block);
         self.budget.stored_bytes += writer.flushed_bytes() - before;
         (task, append)
+    }
+
+    /// The record that ends at `counter` has one if it starts a log, or is the first to name a checkpoint.
+    fn inventory_at(&mut self, counter: u64, acked: u64) -> Option<Inventory> {
+        let unfinished = match self.checkpoint.as_mut().and_then(|it| it.record_at(counter)) {
+            Some(checkpoint) => {
+                self.listed = vec![checkpoint];
+                None
+            }
+            None if self.writer.is_some() => return None,
+            None => self.checkpoint.as_ref().map(|checkpoint| checkpoint.file.counter),
+        };
+        let mark = match Bug::MarkIsTheRecordsCounter.is_planted() {
+            false => unfinished.into_iter().fold(acked, u64::min),
+            true => counter,
+        };
+        let mut files = self.listed.clone();
+        files.pop_if(|it| it.file.kind == FileKind::Log && Bug::InventoryForgetsALog.is_planted());
+        Some(Inventory { files, mark, group: None })
     }
 
     /// Whether an empty write is needed, since none is queued: to carry a checkpoint's hash,
@@ -371,7 +393,7 @@ impl Log {
         }
         let done = self.checkpoint.take_if(|it| it.is_acked(acked))?;
         self.checkpointing = false;
-        let logged = self.writer.as_ref().map_or(0, Writer::flushed_bytes);
+        let logged = self.writer.as_deref().map_or(0, RecordWriter::flushed_bytes);
         let room = self.budget.room_left(store);
         self.budget.logged_beside_checkpoint = logged;
         self.budget.stored_bytes = done.flushed_bytes + logged;
@@ -392,7 +414,9 @@ impl Log {
     /// The log must be idle.
     pub fn close(&mut self, out: &mut Outputs) {
         if let Some(writer) = self.writer.take() {
-            self.submit(Lane::Background, Task::Tidying, writer.trim(), out);
+            let ended @ Listed { file, length, .. } = writer.listed(self.tip);
+            self.listed.push(ended);
+            self.submit(Lane::Background, Task::Tidying, DiskOp::Trim { file, length }, out);
         } else if !std::mem::replace(&mut self.is_reread, true)
             && !Bug::CloseRereadsNothing.is_planted()
         {
@@ -512,7 +536,7 @@ impl Log {
             (Some(Task::NewLog(_)), _) => {
                 // Each of two volumes writes before it looks, so at least one sees the other.
                 if self.may_be_shared {
-                    self.submit(lane, Task::Listing, DiskOp::List, out);
+                    self.submit(lane, Task::Listing, DiskOp::List { head: Digest::EMPTY }, out);
                 }
                 Ok(!self.may_be_shared)
             }

@@ -12,7 +12,6 @@ mod ownership;
 mod standby;
 mod takeover;
 mod ticket;
-mod witness;
 
 // The key-value store's files.
 mod batch;
@@ -35,7 +34,7 @@ pub use standby::StandbyState;
 pub(crate) use ticket::CallKind;
 pub use ticket::Ticket;
 
-use crate::disk::{DiskOp, DiskResult, Lane};
+use crate::disk::{DiskOp, DiskResult, Lane, News};
 use crate::format::Keys;
 use crate::format::entry::KeyChange;
 use crate::limits::MAX_BACKLOG;
@@ -147,6 +146,8 @@ pub struct Instance {
     /// How many keys and bytes the boot found.
     found: (usize, usize),
     checkpoint_after: usize,
+    has_told_claim: bool,
+    has_told_end: bool,
 }
 
 impl Instance {
@@ -173,6 +174,8 @@ impl Instance {
             storage,
             found: (0, 0),
             checkpoint_after: options.checkpoint_after,
+            has_told_claim: false,
+            has_told_end: false,
         };
         instance.drive();
         instance
@@ -181,6 +184,21 @@ impl Instance {
     /// The next thing for the driver to do, if there is one.
     pub fn next_output(&mut self) -> Option<Output> {
         self.bare.outputs.pop_front()
+    }
+
+    /// The next thing to tell the disk, before the outputs are carried out. A driver need never ask.
+    pub fn next_news(&mut self) -> Option<News> {
+        if let Some(record) = &self.bare.booted
+            && self.bare.ownership.acked() > 0
+            && !std::mem::replace(&mut self.has_told_claim, true)
+        {
+            return Some(News::Claimed { epoch: record.epoch });
+        }
+        if let Some(digest) = self.bare.ownership.untold_ack.take() {
+            return Some(News::Acked(digest));
+        }
+        let has_ended = self.ended().is_some() && !std::mem::replace(&mut self.has_told_end, true);
+        has_ended.then_some(News::Ended)
     }
 
     /// How the boot ended, once it has.

@@ -3,10 +3,10 @@
 use super::checkpoint::MAX_SMALL_BYTES;
 use crate::Fingerprint;
 use crate::disk::{BootFiles, DiskOp, FileKind, FileName};
-use crate::format::Keys;
-use crate::format::chain::Trailer;
-use crate::format::file::{Bookmark, Damage};
+use crate::format::reader::{Bookmark, Reader};
+use crate::format::record::OpenedRecord;
 use crate::store::{Store, Unmerged};
+use tallyguard_layout::{Clear, Listed};
 use tallyguard_protocol::ids::{Digest, Hash};
 use tallyguard_protocol::planted::Bug;
 
@@ -32,12 +32,27 @@ pub(super) struct Loaded {
     pub new_bytes: usize,
 }
 
+#[derive(Clone, Copy)]
 pub(super) struct Source {
     pub file: FileName,
     /// The part of it that the state came from.
     pub used: Fingerprint,
     /// Zeros, or records that were never acked, follow that.
     pub has_tail: bool,
+    /// By which an inventory lists that part.
+    hash: Hash,
+}
+
+impl Source {
+    /// All that `reader` has opened.
+    pub fn of(reader: &Reader) -> Self {
+        let Listed { file, hash, .. } = reader.listed();
+        Self { file, used: reader.fingerprint(), has_tail: false, hash }
+    }
+
+    pub fn listed(&self) -> Listed {
+        Listed { file: self.file, length: self.used.length(), hash: self.hash }
+    }
 }
 
 impl Loaded {
@@ -48,7 +63,8 @@ impl Loaded {
     }
 
     /// The checkpoint that the state came from, if its sync may have failed. Release 0.2 advanced to
-    /// a small one without waiting for that sync, and nothing shows which release wrote a file.
+    /// a small one without waiting for that sync. Later releases' count too, so that every launch
+    /// that writes leaves a small volume with one checkpoint and one log.
     pub fn doubtful_checkpoint(&self) -> Option<FileName> {
         let Source { file, used, .. } = *self.sources.first()?;
         let is_small = file.kind == FileKind::Checkpoint && used.length() <= MAX_SMALL_BYTES as u64;
@@ -56,11 +72,11 @@ impl Loaded {
     }
 
     /// Lets a checkpoint that has the recorded hash take the place of the files before it.
-    pub fn start_from(&mut self, file: FileName, used: Fingerprint) {
-        self.unfinished.retain(|it| *it > file);
-        self.sources.retain(|it| it.file > file);
+    pub fn start_from(&mut self, checkpoint: Source) {
+        self.unfinished.retain(|it| *it > checkpoint.file);
+        self.sources.retain(|it| it.file > checkpoint.file);
         self.log_bytes = self.sources.iter().map(|it| it.used.length() as usize).sum();
-        self.sources.insert(0, Source { file, used, has_tail: false });
+        self.sources.insert(0, checkpoint);
     }
 
     pub fn trims(&self) -> impl Iterator<Item = DiskOp> {
@@ -95,18 +111,20 @@ impl Replay {
         Self { loaded: Loaded { new_bytes: 0, ..loaded }, reached, ..Self::default() }
     }
 
-    pub fn apply(&mut self, keys: &Keys, log: FileName, record: &[u8]) -> Result<(), Damage> {
-        let (entries, trailer) = Trailer::split_off(record).ok_or(Damage::Unsealed)?;
-        self.reached = keys.extend(self.reached, trailer.counter, record);
-        if let Some(recorded) = trailer.checkpoint_hash
+    pub fn apply(&mut self, log: FileName, record: &OpenedRecord) {
+        self.reached = record.digest;
+        // Each later inventory of the log lists the checkpoint again.
+        if let Some(recorded) = record.checkpoint_hash
             && self.unproven.take_if(|hash| *hash == recorded).is_none()
+            && !self.loaded.may_need(log.its_checkpoint())
         {
             self.loaded.unfinished.push(log.its_checkpoint());
             self.loaded.recorded = Some((log.its_checkpoint(), recorded));
         }
-        self.loaded.log_bytes += record.len();
-        self.loaded.new_bytes += record.len();
-        let mut rest = entries;
+        let length = record.entries.len() + Clear::FIXED_LEN;
+        self.loaded.log_bytes += length;
+        self.loaded.new_bytes += length;
+        let mut rest = record.entries;
         while !rest.is_empty() {
             let limit = LEAST_MERGE_BYTES.max(self.loaded.store.encoded_bytes() / 2);
             rest = self.unmerged.add_within(limit, rest);
@@ -114,7 +132,6 @@ impl Replay {
                 self.merge();
             }
         }
-        Ok(())
     }
 
     fn merge(&mut self) {

@@ -2,11 +2,12 @@
 //! from the same number: only a header that opens with this volume's key does.
 
 use super::cursor::Cursor;
-use super::witness::Witness;
 use crate::disk::{DiskOp, FileKind, FileName};
 use crate::format::Keys;
-use crate::format::file::{Damage, Reader, WHOLE_HEADER_PROOF_LEN, has_whole_header};
+use crate::format::reader::Reader;
 use crate::{Error, Refusal};
+use tallyguard_layout::block::{WHOLE_HEADER_PROOF_LEN, has_whole_header};
+use tallyguard_layout::{Damage, Witness};
 
 #[derive(Default)]
 pub(super) struct Findings {
@@ -75,7 +76,7 @@ impl FileSurvey {
             Reading::Header(file) => self.take_header(keys, file, &bytes),
             Reading::Records(mut cursor) => {
                 cursor.feed(bytes);
-                if self.findings.witness.note_records(&mut cursor) {
+                if cursor.show_records_to(&mut self.findings.witness) {
                     self.reading = Some(Reading::Records(cursor));
                 }
             }

@@ -64,11 +64,11 @@ impl Directory {
     /// moved or replaced.
     pub fn perform(&self, op: DiskOp) -> DiskResult {
         match op {
-            DiskOp::List => return self.list(),
+            DiskOp::List { .. } => return self.list(),
             DiskOp::Read { file, offset, length } => {
                 return self.read(file, offset, length).map(DiskReply::Bytes).map_err(about(file));
             }
-            DiskOp::Append { file, offset, bytes } => {
+            DiskOp::Append { file, offset, bytes, .. } => {
                 return self.append_and_check(file, offset, &bytes);
             }
             DiskOp::Sync(files) => return self.sync(files),
@@ -381,15 +381,17 @@ impl Growing {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Fingerprint;
     use crate::os::inherited::AFTER_SYNC;
+    use crate::{Ends, Fingerprint};
     use std::path::Path;
 
     /// Its room matters on any disk.
     const LARGE: u64 = 1 << 40;
 
     fn make(directory: &Directory, file: FileName, length: u64) -> File {
-        directory.perform(DiskOp::Append { file, offset: 0, bytes: vec![1; 64] }).unwrap();
+        directory
+            .perform(DiskOp::Append { file, offset: 0, bytes: vec![1; 64], ends: Ends::Nothing })
+            .unwrap();
         let made = directory.dir.open_to_rewrite(&file.to_string()).unwrap();
         made.set_len(length).map(|()| made).unwrap()
     }
@@ -425,7 +427,12 @@ mod tests {
         AFTER_SYNC.set(Some(Box::new(move || std::fs::write(put_back, read).unwrap())));
         directory.perform(DiskOp::Sync(BootFiles { verified, unfinished: Vec::new() })).unwrap();
         assert!(path.exists());
-        let appended = directory.perform(DiskOp::Append { file, offset: 0, bytes: vec![2; 64] });
+        let appended = directory.perform(DiskOp::Append {
+            file,
+            offset: 0,
+            bytes: vec![2; 64],
+            ends: Ends::Nothing,
+        });
         assert_eq!(appended.unwrap(), DiskReply::Damaged);
     }
 
@@ -456,7 +463,12 @@ mod tests {
 
     fn with_hidden_damage(scratch: &Path, file: FileName, length: u64) -> Directory {
         let directory = Directory::new(Dir::at(scratch).unwrap());
-        let append = DiskOp::Append { file, offset: 0, bytes: vec![1; length as usize] };
+        let append = DiskOp::Append {
+            file,
+            offset: 0,
+            bytes: vec![1; length as usize],
+            ends: Ends::Nothing,
+        };
         assert_eq!(directory.perform(append).unwrap(), DiskReply::Done);
         hide_damage(&directory, file);
         directory
@@ -471,7 +483,9 @@ mod tests {
             let directory = with_hidden_damage(scratch.path(), LOG, length);
             let append = |count: u64| {
                 let (offset, bytes) = (length + 64 * count, vec![1; 64]);
-                directory.perform(DiskOp::Append { file: LOG, offset, bytes }).unwrap()
+                directory
+                    .perform(DiskOp::Append { file: LOG, offset, bytes, ends: Ends::Nothing })
+                    .unwrap()
             };
             assert!((0..=most).any(|count| append(count) == DiskReply::Damaged));
         }
@@ -495,7 +509,14 @@ mod tests {
         let directory = Directory::new(Dir::at(scratch.path()).unwrap());
         let [old, new] = [1, 2].map(|counter| FileName { counter, kind: FileKind::Checkpoint });
         for file in [old, new] {
-            directory.perform(DiskOp::Append { file, offset: 0, bytes: vec![1; 64] }).unwrap();
+            directory
+                .perform(DiskOp::Append {
+                    file,
+                    offset: 0,
+                    bytes: vec![1; 64],
+                    ends: Ends::Nothing,
+                })
+                .unwrap();
         }
         hide_damage(&directory, new);
         assert_eq!(directory.perform(DiskOp::Remove(vec![old])).unwrap(), DiskReply::Damaged);
@@ -512,7 +533,12 @@ mod tests {
         AFTER_SYNC.set(Some(Box::new(move || std::fs::rename(copy, path).unwrap())));
         let verified = vec![(old, Fingerprint::of(&[1; 64][..]).unwrap())];
         directory.perform(DiskOp::Sync(BootFiles { verified, unfinished: Vec::new() })).unwrap();
-        let appended = directory.perform(DiskOp::Append { file, offset: 0, bytes: vec![2; 64] });
+        let appended = directory.perform(DiskOp::Append {
+            file,
+            offset: 0,
+            bytes: vec![2; 64],
+            ends: Ends::Nothing,
+        });
         assert_eq!(appended.unwrap(), DiskReply::Done);
     }
 }

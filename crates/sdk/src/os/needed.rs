@@ -5,13 +5,13 @@
 
 use super::inherited::STORE;
 use super::synced::{SyncedBytes, starts_with};
-use crate::format::file::{LastBlock, is_empty_block};
 use crate::{BootFiles, FileKind, FileName, Fingerprint};
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use tallyguard_enclave::{Dir, FileId};
+use tallyguard_layout::block::{LastBlock, is_empty_block};
 
 struct Needed {
     name: FileName,

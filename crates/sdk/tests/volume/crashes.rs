@@ -120,7 +120,9 @@ fn files_stay_few_and_small_however_often_the_program_restarts() {
         rig.settle();
         let files = rig.files(0).0;
         assert!(files.len() <= 10, "{files:?}");
-        assert!(files.values().map(Vec::len).sum::<usize>() < 2000);
+        // Each log lists those before it, in 40 bytes each.
+        let inventories = 40 * (0..files.len()).sum::<usize>();
+        assert!(files.values().map(Vec::len).sum::<usize>() < 2000 + inventories);
     }
 }
 

@@ -4,30 +4,57 @@
 use crate::rig::{Rig, VOLUME, content};
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use std::sync::mpsc;
+use tallyguard_layout::{Clear, GroupId, Inventory, Listed, LogChain, block, labelled};
 use tallyguard_protocol::activation::{Activation, encode_answer};
 use tallyguard_protocol::envelope::{Envelope, Kind};
-use tallyguard_protocol::ids::CellId;
-use tallyguard_protocol::ids::Digest;
+use tallyguard_protocol::ids::{CellId, Digest, Hash};
+use tallyguard_protocol::record::{CLAIM_JUMP, Record, VolumeState};
 use tallyguard_sdk::blocking::Volume;
+use tallyguard_sdk::instance::Purpose;
 use tallyguard_sdk::testbed::Files;
 use tallyguard_sdk::testbed::{MemoryDisk, MemoryLink, MemoryMesh};
 use tallyguard_sdk::{Code, FileKind, FileName};
 use tallyguard_sdk::{Inbox, Link, Options};
 
-/// Seals a file as `src/format/volume-format.md` describes, with the true key.
-pub fn seal(rig: &Rig, file: FileName, digest: Digest, blocks: &[&[u8]]) -> Vec<u8> {
-    let mut bytes = [&b"TGUARD\n\x02"[..], &[9; 32]].concat();
+/// Seals a file as `src/format/volume-format.md` describes, with the true key. Each block is its clear
+/// part and its plaintext.
+fn seal_blocks(rig: &Rig, preamble: &[u8], file: FileName, blocks: &[[&[u8]; 2]]) -> Vec<u8> {
+    let mut bytes = preamble.to_vec();
     let context = [&bytes, file.to_string().as_bytes()].concat();
     let key = rig.sealing_key.derive("tallyguard volume files", &VOLUME.0);
     let key = key.derive("tallyguard volume file key", &context);
     let key = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, key.expose()).unwrap());
-    for (number, block) in (0..).zip([&digest.0[..]].iter().chain(blocks)) {
-        let (mut block, length) = (block.to_vec(), block.len() as u32);
+    for (number, [clear, plaintext]) in (0..).zip(blocks) {
+        let (mut sealed, length) = (plaintext.to_vec(), (clear.len() + plaintext.len()) as u32);
         let nonce = Nonce::assume_unique_for_key(std::array::from_fn(|at| [number, 0][at.min(1)]));
-        key.seal_in_place_append_tag(nonce, Aad::empty(), &mut block).unwrap();
-        bytes.extend([length, !length].map(u32::to_le_bytes).as_flattened().iter().chain(&block));
+        key.seal_in_place_append_tag(nonce, Aad::from(clear), &mut sealed).unwrap();
+        bytes.extend(
+            [[length, !length].map(u32::to_le_bytes).as_flattened(), clear, &sealed].concat(),
+        );
     }
     bytes
+}
+
+pub fn seal_version_2(rig: &Rig, file: FileName, digest: Digest, blocks: &[&[u8]]) -> Vec<u8> {
+    let blocks = Vec::from_iter([&digest.0[..]].iter().chain(blocks).map(|it| [&[][..], it]));
+    seal_blocks(rig, &[&b"TGUARD\n\x02"[..], &[9; 32]].concat(), file, &blocks)
+}
+
+/// The digest of a record of version 2 or 3.
+pub fn keyed_digest(rig: &Rig, before: Digest, counter: u64, record: &[u8]) -> Digest {
+    let key = rig.sealing_key.derive("tallyguard volume chain", &VOLUME.0);
+    labelled(counter, blake3::keyed_hash(key.expose(), &[&before.0[..], record].concat()))
+}
+
+/// A file of version 4, with the salt of `like`.
+fn seal(rig: &Rig, like: &[u8], file: FileName, digest: Digest, blocks: &[[&[u8]; 2]]) -> Vec<u8> {
+    seal_blocks(rig, &like[..40], file, &[&[[&digest.0[..], &[]]], blocks].concat())
+}
+
+/// The clear part of a launch's first record.
+fn clear_part(counter: u64, inventory: Inventory) -> Vec<u8> {
+    let (fixed, inventory) = Clear { counter, acked: None, inventory: Some(inventory) }.encode();
+    [&fixed[..], &inventory].concat()
 }
 
 pub fn entry(key: &str, value: &str) -> Vec<u8> {
@@ -49,8 +76,10 @@ fn a_checkpoint_sealed_with_the_true_key_is_believed_only_if_the_chain_covers_it
     assert_eq!(files.0.keys().next(), Some(&checkpoint));
 
     let (true_state, false_state) = (entry("kept", &long), entry("deleted long ago", "secret"));
+    let genuine = files.0[&checkpoint].clone();
     let mut boot = |mut files: Files, file, digest, blocks: &[&[u8]]| {
-        files.0.insert(file, seal(&rig, file, digest, blocks));
+        let blocks = Vec::from_iter(blocks.iter().map(|it| [&[][..], it]));
+        files.0.insert(file, seal(&rig, &genuine, file, digest, &blocks));
         rig.boot_on(files).map(|program| rig.content(program).unwrap())
     };
     let exact = Ok(content(&[("kept", &long), ("last", "")]));
@@ -69,21 +98,78 @@ fn a_checkpoint_sealed_with_the_true_key_is_believed_only_if_the_chain_covers_it
 }
 
 #[test]
+fn nor_is_one_of_version_2_unless_a_record_of_that_version_covers_it() {
+    let mut rig = Rig::new(0);
+    rig.boot(0).unwrap();
+    let log = FileName { counter: CLAIM_JUMP + 2, kind: FileKind::Log };
+    let (base, state) = (labelled(log.counter - 1, blake3::hash(b"")), entry("kept", "1"));
+    let covered = [&base.0[..], blake3::hash(&state).as_bytes()].concat();
+    let hash = blake3::derive_key("tallyguard checkpoint fingerprint", &covered);
+    let record = [&hash[..], &[1], &log.counter.to_le_bytes()].concat();
+    let digest = keyed_digest(&rig, base, log.counter, &record);
+    let head = Record { counter: log.counter, digest, ..rig.head() };
+    rig.cells[0].volumes.insert(VOLUME, VolumeState::Live(head));
+    let mut boot = |blocks: &[&[u8]]| {
+        let files = [(log.its_checkpoint(), blocks), (log, &[&record])];
+        let files = files.map(|(file, blocks)| (file, seal_version_2(&rig, file, base, blocks)));
+        rig.boot_on(Files(files.into())).map(|program| rig.content(program).unwrap())
+    };
+    assert_eq!(boot(&[&state, &[]]), Ok(content(&[("kept", "1")])));
+    assert_eq!(boot(&[&entry("kept", "2"), &[]]), Err(Code::Corrupt));
+    assert_eq!(boot(&[&state[..9], &state[9..], &[]]), Err(Code::Corrupt));
+}
+
+#[test]
 fn a_log_sealed_with_the_true_key_cannot_skip_to_the_head() {
     let mut rig = Rig::new(0);
     let owner = rig.boot(0).unwrap();
     let counter = rig.put(owner, "key", "acked").unwrap();
-    let (head, log) = (rig.head(), FileName { counter, kind: FileKind::Log });
-    let record = |value| [entry("key", value), vec![0], counter.to_le_bytes().into()].concat();
-    let mut boot = |from, value, checkpoint: &[&[u8]]| {
-        let file = FileName { counter: counter - 1, kind: FileKind::Checkpoint };
-        let log_bytes = seal(&rig, log, from, &[&record(value)]);
-        let files = Files([(file, seal(&rig, file, from, checkpoint)), (log, log_bytes)].into());
+    let (head, (log, genuine)) = (rig.head(), rig.files(0).0.pop_first().unwrap());
+    let mut boot = |from, value, mark, checkpoint: &[[&[u8]; 2]]| {
+        let clear = clear_part(counter, Inventory { mark, ..Inventory::default() });
+        let record = [&clear[..], &[entry("key", value), vec![0; 4]].concat()];
+        let file = log.its_checkpoint();
+        let [log_bytes, checkpoint] = [(log, &[record][..]), (file, checkpoint)]
+            .map(|(file, blocks)| seal(&rig, &genuine, file, from, blocks));
+        let files = Files([(file, checkpoint), (log, log_bytes)].into());
         rig.boot_on(files).map(|program| rig.content(program).unwrap())
     };
-    assert_eq!(boot(Digest::EMPTY, "acked", &[]), Ok(content(&[("key", "acked")])));
-    assert_eq!(boot(Digest::EMPTY, "forged", &[]), Err(Code::Forked));
-    assert_eq!(boot(head.digest, "acked", &[&entry("key", "forged"), &[]]), Err(Code::Corrupt));
+    let (empty, mark) = (Digest::EMPTY, head.epoch);
+    assert_eq!(boot(empty, "acked", mark, &[]), Ok(content(&[("key", "acked")])));
+    assert_eq!(boot(empty, "forged", mark, &[]), Err(Code::Forked));
+    assert_eq!(boot(empty, "acked", mark + 1, &[]), Err(Code::Forked));
+    let forged = [[&[][..], &entry("key", "forged")], [&[], &[]]];
+    assert_eq!(boot(head.digest, "acked", mark, &forged), Err(Code::Corrupt));
+}
+
+/// A later release wrote this one, as far as this release can tell.
+#[test]
+fn a_volume_with_runs_segments_or_stores_is_refused_and_not_read_in_part() {
+    let (counter, hash) = (CLAIM_JUMP + 1, Hash([1; 32]));
+    let log = FileName { counter, kind: FileKind::Log };
+    let file = FileName { counter: 1, kind: FileKind::Segment { serial: 0 } };
+    let segment = Inventory { files: vec![Listed { file, length: 1, hash }], mark: 0, group: None };
+    let group = Some(GroupId { signer_serial: 1, number: 1, hash });
+    for (inventory, runs, boots) in [
+        (Inventory::default(), &[0, 0, 0, 0][..], true),
+        (Inventory::default(), &[9, 1, 0, 0, 0], false),
+        (Inventory { group, ..Inventory::default() }, &[0, 0, 0, 0], false),
+        (segment, &[0, 0, 0, 0], false),
+    ] {
+        let mut rig = Rig::new(0);
+        rig.boot(0).unwrap();
+        let record = [&clear_part(counter, inventory)[..], &[&entry("a", "1"), runs].concat()];
+        let bytes = seal(&rig, &block::preamble(&[9; 32]), log, Digest::EMPTY, &[record]);
+        let digest = LogChain::new(VOLUME, log).extend(Digest::EMPTY, counter, &bytes);
+        let head = Record { counter, digest, ..rig.head() };
+        rig.cells[0].volumes.insert(VOLUME, VolumeState::Live(head));
+        let disk = rig.add_disk(Files([(log, bytes)].into()));
+        let program = rig.launch(disk, Purpose::Serve);
+        match rig.finish_boot(program) {
+            Ok(booted) => assert!(boots && booted.keys == 1),
+            Err(why) => assert!(!boots && why.to_string().contains("segments or stores"), "{why}"),
+        }
+    }
 }
 
 /// Lets the test deliver envelopes too.

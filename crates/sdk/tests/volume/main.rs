@@ -10,6 +10,7 @@ mod handles;
 mod handshakes;
 mod healing;
 mod hints;
+mod keyless;
 mod moves;
 mod ports;
 mod quorum_replies;

@@ -11,9 +11,10 @@ use tallyguard_protocol::activation;
 use tallyguard_protocol::envelope::Envelope;
 use tallyguard_sdk::blocking::{self, Volume};
 use tallyguard_sdk::enclave::{Dir, Enclave};
+use tallyguard_sdk::protocol::Digest;
 use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
 use tallyguard_sdk::{
-    BootFiles, Code, Completion, Directory, Disk, DiskOp, DiskReply, FileKind, FileName,
+    BootFiles, Code, Completion, Directory, Disk, DiskOp, DiskReply, Ends, FileKind, FileName,
     Fingerprint, HostSettings, Link, Options, Standby, TcpLink,
 };
 
@@ -91,7 +92,7 @@ fn a_closed_log_has_no_padding_and_a_link_in_its_place_is_not_followed() {
     let [log] = &files(dir.path())[..] else { panic!("one write makes one file") };
     assert!(log.metadata().unwrap().len() > 32 << 10);
     volume.close().unwrap();
-    assert_eq!(log.metadata().unwrap().len(), 137);
+    assert_eq!(log.metadata().unwrap().len(), 154);
 
     fs::rename(log, dir.path().join("elsewhere")).unwrap();
     std::os::unix::fs::symlink("elsewhere", log).unwrap();
@@ -194,7 +195,7 @@ const DAMAGES: [Mishap; 9] = [
 fn damage_the_middle(path: &Path) {
     // Before Linux 6.13, writes within one tick leave the same time.
     std::thread::sleep(Duration::from_millis(30));
-    fs::File::options().write(true).open(path).unwrap().write_all_at(&[0; 8], 60).unwrap();
+    fs::File::options().write(true).open(path).unwrap().write_all_at(b"damaged!", 60).unwrap();
 }
 
 #[test]
@@ -310,13 +311,13 @@ fn log(counter: u64) -> FileName {
 }
 
 fn append(file: FileName, offset: u64) -> DiskOp {
-    DiskOp::Append { file, offset, bytes: vec![1; 100] }
+    DiskOp::Append { file, offset, bytes: vec![1; 100], ends: Ends::Nothing }
 }
 
 /// Ends with an empty block.
 fn whole_checkpoint() -> DiskOp {
     let bytes = [&[1; 100][..], &[0; 4], &[0xff; 4], &[2; 16]].concat();
-    DiskOp::Append { file: CHECKPOINT, offset: 0, bytes }
+    DiskOp::Append { file: CHECKPOINT, offset: 0, bytes, ends: Ends::Nothing }
 }
 
 /// A paused instance with two logs, and a successor that has read them and not yet synced them.
@@ -398,7 +399,9 @@ fn each_sync_of_a_boot_rereads_all_of_a_file_whoever_has_it_locked() {
 #[test]
 fn only_a_running_writers_own_directory_is_listed_as_such() {
     let [own, links] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let list = |dir: &Path| Directory::new(Dir::at(dir).unwrap()).perform(DiskOp::List).unwrap();
+    let list = |dir: &Path| {
+        Directory::new(Dir::at(dir).unwrap()).perform(DiskOp::List { head: Digest::EMPTY }).unwrap()
+    };
     let writer = Directory::new(Dir::at(own.path()).unwrap());
     writer.perform(append(log(10), 0)).unwrap();
     let [original, link] = [&own, &links].map(|it| it.path().join(log(10).to_string()));
@@ -413,7 +416,7 @@ fn only_a_running_writers_own_directory_is_listed_as_such() {
 fn a_boot_past_its_first_round_can_read_a_listed_log_after_the_owner_has_removed_it() {
     let dir = tempfile::tempdir().unwrap();
     let (old, new, _) = two_instances(dir.path(), &[]);
-    (0..2).for_each(|_| drop(new.perform(DiskOp::List).unwrap()));
+    (0..2).for_each(|_| drop(new.perform(DiskOp::List { head: Digest::EMPTY }).unwrap()));
     old.perform(append(log(20), 100)).unwrap();
     old.perform(DiskOp::Remove(vec![log(10), log(20)])).unwrap();
     let read = DiskOp::Read { file: log(20), offset: 100, length: 100 };
@@ -429,7 +432,7 @@ impl WatchedDisk {
         let (files, dir) = (Directory::new(Dir::at(dir).unwrap()), dir.canonicalize().unwrap());
         std::thread::spawn(move || {
             for (op, done) in ops {
-                let is_listing = op == DiskOp::List;
+                let is_listing = matches!(op, DiskOp::List { .. });
                 done.finish(files.perform(op));
                 let all = fs::read_dir("/proc/self/fd").unwrap().flatten();
                 let open = all.filter_map(|it| it.path().read_link().ok());

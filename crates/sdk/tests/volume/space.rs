@@ -26,7 +26,7 @@ fn filled() -> (Rig, usize) {
 
 /// How long the event makes a checkpoint, if it writes to one.
 fn checkpoint_length(event: &Event) -> Option<usize> {
-    let Event::Write(_, DiskOp::Append { file, offset, bytes }) = event else { return None };
+    let Event::Write(_, DiskOp::Append { file, offset, bytes, .. }) = event else { return None };
     (file.kind == FileKind::Checkpoint).then(|| *offset as usize + bytes.len())
 }
 

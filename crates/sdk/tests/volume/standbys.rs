@@ -50,7 +50,10 @@ impl Pair {
                 match event {
                     Event::Sync(_, _, Ok(DiskReply::Bytes(bytes))) => read += bytes.len(),
                     Event::Write(_, op) => {
-                        assert!(matches!(op, DiskOp::List | DiskOp::Read { .. } | DiskOp::Sync(_)));
+                        assert!(matches!(
+                            op,
+                            DiskOp::List { .. } | DiskOp::Read { .. } | DiskOp::Sync(_)
+                        ));
                     }
                     _ => {}
                 }

@@ -9,8 +9,9 @@ use std::path::Path;
 use tallyguard_protocol::record::{Command, VolumeState};
 use tallyguard_sdk::enclave::Dir;
 use tallyguard_sdk::instance::Purpose;
+use tallyguard_sdk::protocol::Digest;
 use tallyguard_sdk::testbed::Files;
-use tallyguard_sdk::{Code, Directory, DiskOp, FileKind, FileName};
+use tallyguard_sdk::{Code, Directory, DiskOp, Ends, FileKind, FileName};
 
 /// A boot follows a mirror until its timeout, but the rig's clock stands still during a look, and each look at
 /// a mirror that deletes nothing takes more steps than the last. So after this many, every step takes a tick.
@@ -225,7 +226,7 @@ fn outrun(
             rig.programs[claimant].paused = false;
         }
         let looks = |event: &mut Event| {
-            matches!(event, Event::Write(_, DiskOp::List | DiskOp::Read { .. }))
+            matches!(event, Event::Write(_, DiskOp::List { .. } | DiskOp::Read { .. }))
         };
         let look = rig.programs[claimant].events.extract_if(.., looks).next();
         if let Some(Event::Write(lane, op)) = look {
@@ -530,11 +531,12 @@ fn nothing_is_appended_after_a_load_from_held_files_that_have_gone() {
     let scratch = tempfile::tempdir().unwrap();
     let real = Directory::new(Dir::at(scratch.path()).unwrap());
     store(&rig.files(0), scratch.path());
-    (0..2).for_each(|_| drop(real.perform(DiskOp::List).unwrap()));
+    (0..2).for_each(|_| drop(real.perform(DiskOp::List { head: Digest::EMPTY }).unwrap()));
     store(&Files::default(), scratch.path());
     real.perform(sync).unwrap();
     let file = FileName { counter: 1 << 20, kind: FileKind::Log };
-    let appended = real.perform(DiskOp::Append { file, offset: 0, bytes: vec![1; 64] });
+    let appended =
+        real.perform(DiskOp::Append { file, offset: 0, bytes: vec![1; 64], ends: Ends::Nothing });
     assert_eq!(appended.unwrap(), tallyguard_sdk::DiskReply::Damaged);
 }
 

@@ -1,8 +1,10 @@
 //! A disk that cannot show the head is refused, for the right reason, without a claim.
 
-use crate::rig::{Event, Rig, content};
+use crate::rig::{Event, Rig, VOLUME, content};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
+use tallyguard_layout::LogScanner;
+use tallyguard_layout::block::HEADER_LEN;
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::record::VolumeState;
 use tallyguard_sdk::instance::Purpose;
@@ -172,11 +174,24 @@ fn a_directory_of_too_many_files_is_refused() {
 #[test]
 fn no_key_or_value_is_on_the_disk_and_equal_writes_seal_differently() {
     let [first, second] = [0, 1].map(|seed| written(Rig::new(seed), "plain text").0.files(0));
-    for (ours, theirs) in first.0.values().zip(second.0.values()) {
+    for ((&file, ours), theirs) in first.0.iter().zip(second.0.values()) {
         assert!(!ours.windows(10).any(|window| window == b"plain text"));
-        let same = ours.iter().zip(theirs).filter(|(ours, theirs)| ours == theirs).count();
+        let [ours, theirs] = [ours, theirs].map(|bytes| without_clear_parts(file, bytes));
+        let same = ours.iter().zip(&theirs).filter(|(ours, theirs)| ours == theirs).count();
         assert!(same < 48 + ours.len() / 50, "two launches shared a key stream");
     }
+}
+
+/// Leaves out the header's digest, and each record's counters and inventory.
+fn without_clear_parts(file: FileName, bytes: &[u8]) -> Vec<u8> {
+    let mut kept = [&bytes[..48], &bytes[80..HEADER_LEN]].concat();
+    let (mut scanner, mut rest, mut start) = (LogScanner::new(VOLUME, file), bytes, HEADER_LEN);
+    while let Ok(Some(record)) = scanner.next_record(&mut rest) {
+        let block = &bytes[start..record.log.length as usize];
+        kept.extend([&block[..8], &block[8 + record.clear_len..]].concat());
+        start += block.len();
+    }
+    [&kept, &bytes[start..]].concat()
 }
 
 #[derive(Debug, Clone)]

@@ -1,6 +1,6 @@
 //! An honest disk proves what the mesh had acked, so a mesh that has lost writes is not believed.
 
-use crate::forgery::{entry, seal};
+use crate::forgery::{entry, keyed_digest, seal_version_2};
 use crate::rig::{Content, Life, Rig, VOLUME, content};
 use rand::Rng;
 use tallyguard_protocol::ids::Digest;
@@ -60,18 +60,36 @@ fn files_of_version_2_prove_their_claims() {
     let mut rig = Rig::new(0);
     let (mut files, mut heads, mut from) = (Files::default(), Vec::new(), Digest::EMPTY);
     for value in ["1", "2"] {
-        let program = rig.boot(0).unwrap();
+        rig.boot_on(files.clone()).unwrap();
         heads.push(rig.head());
-        let counter = rig.put(program, "key", value).unwrap();
+        let counter = rig.head().counter + 1;
         let log = FileName { counter, kind: FileKind::Log };
         let record = [entry("key", value), vec![0], counter.to_le_bytes().into()].concat();
-        files.0.insert(log, seal(&rig, log, from, &[&record]));
-        from = rig.head().digest;
-        heads.push(rig.head());
+        files.0.insert(log, seal_version_2(&rig, log, from, &[&record]));
+        from = keyed_digest(&rig, from, counter, &record);
+        let head = Record { counter, digest: from, ..rig.head() };
+        rig.cells[0].volumes.insert(VOLUME, VolumeState::Live(head));
+        heads.push(head);
     }
     let verdicts: Vec<_> = heads.into_iter().map(|head| judged(&mut rig, head, &files)).collect();
     let [first, second] = ["1", "2"].map(|value| Ok(content(&[("key", value)])));
     assert_eq!(verdicts, [Err(Code::MeshBehind), Err(Code::MeshBehind), first, second]);
+}
+
+/// The counters of a record are in the clear, where a host can change them.
+#[test]
+fn a_host_cannot_forge_the_proof_of_an_ack() {
+    let mut rig = Rig::new(0);
+    let program = rig.boot(0).unwrap();
+    rig.put(program, "key", "1").unwrap();
+    let (head, end) = (rig.head(), rig.files(0).0.pop_first().unwrap().1.len());
+    rig.put(program, "key", "2").unwrap();
+    let mut files = rig.files(0);
+    assert_eq!(judged(&mut rig, head, &files), Ok(content(&[("key", "1")])));
+    let counter = &mut files.0.values_mut().next().unwrap()[end + 8..end + 16];
+    assert_eq!(counter, (head.counter + 1).to_le_bytes());
+    counter.copy_from_slice(&(head.counter + 9).to_le_bytes());
+    assert_eq!(judged(&mut rig, head, &files), Ok(content(&[("key", "1")])));
 }
 
 #[test]

@@ -5,7 +5,7 @@ use crate::*;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use std::sync::atomic::{AtomicI64, Ordering};
-use tallyguard_sdk::{Completion, Disk, DiskOp};
+use tallyguard_sdk::{Completion, Disk, DiskOp, Ends};
 
 struct FailingDisk {
     disk: MemoryDisk,
@@ -18,9 +18,14 @@ impl Disk for FailingDisk {
         if left > 0 {
             return self.disk.submit(op, done);
         }
-        if let (0, DiskOp::Append { file, offset, mut bytes }) = (left, op) {
+        if let (0, DiskOp::Append { file, offset, mut bytes, .. }) = (left, op) {
             bytes.truncate(bytes.len() * 2 / 3);
-            drop(self.disk.files().perform(DiskOp::Append { file, offset, bytes }));
+            drop(self.disk.files().perform(DiskOp::Append {
+                file,
+                offset,
+                bytes,
+                ends: Ends::Nothing,
+            }));
         }
         std::thread::spawn(|| done.finish(Err(std::io::Error::other("the power is off"))));
     }

@@ -179,7 +179,7 @@ impl Directory {
     fn start(&mut self, op: DiskOp) -> Started {
         let (mut reply, mut owed) = (Ok(DiskReply::Done), Owed::Nothing);
         match op {
-            DiskOp::List => {
+            DiskOp::List { .. } => {
                 let named = self.files.iter().filter(|(_, file)| file.flaw != Some(Flaw::Missing));
                 reply = Ok(DiskReply::Files(named.map(|(name, _)| *name).collect()));
             }
@@ -190,7 +190,7 @@ impl Directory {
             DiskOp::Append { file, offset: 0, .. } if self.files.contains_key(&file) => {
                 reply = Err(io::ErrorKind::AlreadyExists.into());
             }
-            DiskOp::Append { file, offset, bytes } => {
+            DiskOp::Append { file, offset, bytes, .. } => {
                 let end = offset as usize + bytes.len();
                 self.write(file, offset as usize, bytes);
                 owed = Owed::Append { file, end, created: offset == 0 };
@@ -317,12 +317,12 @@ mod tests {
     use rand::SeedableRng;
     use rand::rngs::SmallRng;
     use std::collections::BTreeSet;
-    use tallyguard_sdk::{BootFiles, FileKind, Fingerprint};
+    use tallyguard_sdk::{BootFiles, Ends, FileKind, Fingerprint};
 
     const LOG: FileName = FileName { counter: 1, kind: FileKind::Log };
 
     fn append(disk: &ModelDisk, offset: u64, bytes: &[u8]) -> Started {
-        disk.start(DiskOp::Append { file: LOG, offset, bytes: bytes.to_vec() })
+        disk.start(DiskOp::Append { file: LOG, offset, bytes: bytes.to_vec(), ends: Ends::Nothing })
     }
 
     /// Everything that 200 power cuts leave of the log after `history`.

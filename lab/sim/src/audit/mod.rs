@@ -5,6 +5,7 @@
 //! | `answers` | Each answer against its request, and against what was known when that arrived |
 //! | `records` | All that cells have shown of one volume fits one history, in whatever order it came |
 //! | `durability` | Enough nodes have synced what an answer shows |
+//! | `inventories` | Each head lists a whole chain of files, none of which was dead under an earlier head |
 //! | `floors` | A floor binds from its receipt on |
 //! | `orders` | A refusal is final |
 //! | `promotions` | A standby takes only the epoch that it was promoted at, or one with no owner |
@@ -19,6 +20,7 @@ mod durability;
 mod events;
 mod floors;
 mod identities;
+mod inventories;
 mod members;
 mod orders;
 mod promotions;
@@ -35,6 +37,7 @@ pub struct Audit {
     syncs: durability::Syncs,
     floors: floors::Floors,
     identities: identities::Identities,
+    inventories: inventories::Inventories,
     members: members::Members,
     orders: orders::Orders,
     events: events::Events,

@@ -159,6 +159,9 @@ impl World {
     pub fn drive(&mut self, id: ProgramId, input: impl FnOnce(&mut Instance) + 'static) {
         self.on_program(id, move |world| {
             input(world.instance(id));
+            while let Some(news) = world.instance(id).next_news() {
+                world.audit_news(id, news);
+            }
             while let Some(output) = world.instance(id).next_output() {
                 match output {
                     Output::Handshake(cell) => world.shake_hands(id, cell),
@@ -228,6 +231,7 @@ impl World {
     }
 
     fn submit(&mut self, id: ProgramId, lane: Lane, op: DiskOp) {
+        self.audit_disk_op(id, &op);
         let delay = self.rng.up_to(self.plan.sync / 2);
         self.after(delay, move |world| {
             world.on_program(id, move |world| world.start(id, lane, op))

@@ -49,9 +49,9 @@ impl World {
             {
                 return;
             }
-            DiskOp::List if self.rng.chance(0.2) => return,
-            DiskOp::List if self.rng.chance(0.2) => self.tampered(volume),
-            DiskOp::List | DiskOp::Sync(_) => self.snapshot(volume),
+            DiskOp::List { .. } if self.rng.chance(0.2) => return,
+            DiskOp::List { .. } if self.rng.chance(0.2) => self.tampered(volume),
+            DiskOp::List { .. } | DiskOp::Sync(_) => self.snapshot(volume),
             _ => return,
         };
         self.volumes[volume].disks[disk].restore(&shown);

@@ -74,6 +74,11 @@ fn a_checkpoint_that_is_trusted_unsynced_is_caught() {
 }
 
 #[test]
+fn an_inventory_that_leaves_out_a_log_is_caught() {
+    is_caught(Bug::InventoryForgetsALog, "the inventory has a gap");
+}
+
+#[test]
 fn a_claim_that_does_not_jump_is_caught() {
     is_caught(Bug::NoCounterJump, "labels two states");
 }

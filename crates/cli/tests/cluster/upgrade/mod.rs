@@ -13,3 +13,4 @@ mod stored_logs;
 mod stored_since_0_2;
 mod too_old;
 mod two_cells;
+mod volume_format;

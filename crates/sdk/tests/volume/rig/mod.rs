@@ -1,9 +1,11 @@
 //! Instances of one volume, two cells and some disks, moved on one seeded step at a time.
 
 mod disk;
+mod keyless_disk;
 mod story;
 
 pub use disk::{CachedDisk, FailedSync};
+pub use keyless_disk::{KeylessDisk, verify};
 pub use story::Life;
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -82,6 +84,8 @@ pub struct Rig {
     pub shows_the_writer: bool,
     /// Has a sync fail, after this many more operations that sync.
     pub failing_sync: Option<(usize, FailedSync)>,
+    /// It stands between every program and the first disk.
+    pub keyless: Option<KeylessDisk>,
 }
 
 impl Rig {
@@ -104,6 +108,7 @@ impl Rig {
             terse_replies: false,
             shows_the_writer: false,
             failing_sync: None,
+            keyless: None,
         }
     }
 
@@ -160,6 +165,10 @@ impl Rig {
     pub fn step_where(&mut self, allowed: impl Fn(&Event) -> bool) -> bool {
         let mut ready = Vec::new();
         for (at, program) in self.programs.iter_mut().enumerate().filter(|(_, it)| !it.paused) {
+            if let Some(keyless) = &mut self.keyless {
+                let news = std::iter::from_fn(|| program.instance.next_news());
+                news.for_each(|news| keyless.note(at, news, &mut self.disks[0].visible));
+            }
             program.collect_outputs();
             let events = program.events.iter().enumerate().filter(|(_, event)| allowed(event));
             ready.extend(events.map(|(event, _)| (at, event)));
@@ -202,7 +211,11 @@ impl Rig {
                 program.replies.push(frame);
             }
             Event::Write(lane, op) => {
-                let result = disk.visible.perform(op.clone()).map(|reply| match reply {
+                let result = match &mut self.keyless {
+                    Some(keyless) => keyless.perform(at, op.clone(), &mut disk.visible),
+                    None => disk.visible.perform(op.clone()),
+                };
+                let result = result.map(|reply| match reply {
                     DiskReply::Files(files)
                         if self.shows_the_writer && program.instance.booted().is_none() =>
                     {

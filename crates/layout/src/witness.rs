@@ -3,15 +3,14 @@
 //! A mesh whose head is lower, when asked after the files were read, has lost writes. A host can
 //! hide the files, so this only adds to the other checks.
 
-use super::cursor::Cursor;
-use crate::disk::{FileKind, FileName};
-use crate::format::chain::{Trailer, counter_of};
-use crate::{Error, Refusal};
+use crate::{FileKind, FileName, counter_of};
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::record::{Record, WINDOW};
 
+/// Gathers that proof. Give it only what is known to be an owner's, by its tag or by the link that it
+/// came on: anyone can write a header or a record that parses.
 #[derive(Debug, Clone, Copy, Default)]
-pub(crate) struct Witness {
+pub struct Witness {
     /// The last write that was surely acked.
     acked_write: u64,
     /// A counter that the mesh surely reached, by a write or by a claim.
@@ -20,12 +19,18 @@ pub(crate) struct Witness {
     pub sealed: u64,
 }
 
+/// The files prove more than the mesh's head.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("the disk proves that {0}: the mesh has lost writes, as after a recovery from old logs")]
+pub struct MeshIsBehind(String);
+
 impl Witness {
-    /// Takes a file whose sealed header holds `from`.
+    /// Takes a file whose header holds `from`.
     pub fn note_file(&mut self, file: FileName, from: Digest) {
         let start = match file.kind {
             FileKind::Log => file.counter.saturating_sub(1),
             FileKind::Checkpoint => file.counter,
+            FileKind::Segment { .. } => return,
         };
         // Only a claim leaves a gap, and no file is written before the claim is acked.
         if counter_of(from) < start {
@@ -35,26 +40,10 @@ impl Witness {
         self.note_sealed(counter_of(from));
     }
 
-    pub fn note_record(&mut self, record: &[u8]) {
-        let Some((_, trailer)) = Trailer::split_off(record) else { return };
-        self.note_write(trailer.counter, trailer.acked.unwrap_or(0));
-    }
-
     /// Takes write `counter`, which was sealed after write `acked` had been acked.
     pub fn note_write(&mut self, counter: u64, acked: u64) {
         self.acked_write = self.acked_write.max(acked);
         self.note_sealed(counter);
-    }
-
-    /// Takes every record that `log` has been fed. Returns whether to read on.
-    pub(super) fn note_records(&mut self, log: &mut Cursor) -> bool {
-        loop {
-            match log.reader.next_block() {
-                Ok(Some(record)) => self.note_record(record),
-                Ok(None) => return log.may_have_more,
-                Err(_) => return false,
-            }
-        }
     }
 
     /// Nothing is sealed more than a window past the last ack.
@@ -63,10 +52,13 @@ impl Witness {
         self.acked_counter = self.acked_counter.max(counter.saturating_sub(WINDOW));
     }
 
-    /// The alarm is true only if `head` was asked for after the files were read.
-    pub fn check(&self, head: &Record) -> Result<(), Error> {
+    /// Compares the proof with the mesh's record.
+    ///
+    /// # Errors
+    /// If `head` is lower. That alarm is true only if `head` was asked for after the files were read.
+    pub fn check(&self, head: &Record) -> Result<(), MeshIsBehind> {
         let (write, counter) = (self.acked_write, self.acked_counter);
-        let proof = if *head == Record::UNBORN && counter > 0 {
+        Err(MeshIsBehind(if *head == Record::UNBORN && counter > 0 {
             "this volume was claimed, but the mesh has never seen it".into()
         } else if write > counter_of(head.digest) {
             let last = counter_of(head.digest);
@@ -75,10 +67,6 @@ impl Witness {
             format!("counter {counter} was acked, but the mesh's counter is {}", head.counter)
         } else {
             return Ok(());
-        };
-        Err(Refusal::MeshBehind.because(format_args!(
-            "the disk proves that {proof}: the mesh has lost writes, as after a recovery from old \
-             logs. Keep this disk as it is, and boot no older copy"
-        )))
+        }))
     }
 }

@@ -1,0 +1,56 @@
+//! The part of a record that is not encrypted:
+//! `counter: u64, counter - acked: u32 (0: none), inventory's length: u32 (0: none), inventory`.
+
+use crate::{Damage, Inventory};
+
+/// What anyone can read of a record. Believe it once the record's digest is a head or leads to one, its tag
+/// has been checked, or its owner has vouched for it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Clear {
+    /// Of the record's last write.
+    pub counter: u64,
+    /// The last of this instance's writes that had been acked when the record was sealed.
+    pub acked: Option<u64>,
+    /// A log's first record has one, and so does each that changes which files are in use.
+    pub inventory: Option<Inventory>,
+}
+
+impl Clear {
+    /// Its length with no inventory.
+    pub const FIXED_LEN: usize = 16;
+
+    /// The fixed part, and the inventory that follows it.
+    ///
+    /// # Panics
+    /// If it could not be decoded again.
+    pub fn encode(&self) -> ([u8; Self::FIXED_LEN], Vec<u8>) {
+        let distance = self.acked.map_or(0, |acked| {
+            let distance = self.counter.checked_sub(acked).and_then(|it| u32::try_from(it).ok());
+            distance.filter(|it| *it > 0).expect("a record is sealed within a window of an ack")
+        });
+        let inventory = self.inventory.as_ref().map_or_else(Vec::new, Inventory::encode);
+        let fixed =
+            u128::from(self.counter) | u128::from(distance) << 64 | (inventory.len() as u128) << 96;
+        (fixed.to_le_bytes(), inventory)
+    }
+
+    /// The length of the whole clear part that starts so.
+    pub(crate) fn length_in(fixed: &[u8; Self::FIXED_LEN]) -> Result<usize, Damage> {
+        match (u128::from_le_bytes(*fixed) >> 96) as usize {
+            inventory @ ..=Inventory::MAX_LEN => Ok(Self::FIXED_LEN + inventory),
+            _ => Err(Damage::Unsealed),
+        }
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self, Damage> {
+        let (fixed, inventory) = bytes.split_first_chunk().ok_or(Damage::Unsealed)?;
+        let fixed = u128::from_le_bytes(*fixed);
+        let (counter, distance) = (fixed as u64, u64::from((fixed >> 64) as u32));
+        let acked = counter.checked_sub(distance).ok_or(Damage::Unsealed)?;
+        Ok(Self {
+            counter,
+            acked: (distance > 0).then_some(acked),
+            inventory: (!inventory.is_empty()).then(|| Inventory::decode(inventory)).transpose()?,
+        })
+    }
+}
