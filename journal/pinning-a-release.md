@@ -31,3 +31,8 @@ was frozen and once for its lower floors, and the script took any failure for th
 ## Not pinned
 
 A delegation's limits travel inside its list of signatures, and the made-up values never take that form. The stored mesh has such a key only as JSON.
+
+## Release 0.6
+
+Its `dev --recover` cannot found one cell while it recovers another. The founding reads the other cell's charter, waits for that cell, and then finds
+the charter out of date. The script holds the founding up with a pipe. The date of a hello is signed but never decoded, so it has no vector.
