@@ -23,7 +23,7 @@ This deleted the lists, their extended attribute, the reading of the table of mo
 | Restore the undone fix of X460, a third place for the list | It closes one way of four. |
 | Never let a member change directories | All of a cell's equal disks fill together, and would then need a recovery. The live change guesses nothing, so it stays. |
 | Put the directory's numbers in the baton | A launch reads the baton only after taking it, and keepers outlive releases. |
-| A file with the device and inode numbers | A disk in the old one's slot has both numbers, since every ext4's root is inode 2. |
+| A file with the device and inode numbers | A disk in the old one's slot has both numbers, since every ext4's root is inode 2. Two fresh images on one loop device did. |
 | **Those, the file system's id and the directory's time of birth** | Chosen. Only a clone of the block device, under the same device number, still passes. |
 | Also tie the file to its own inode | Files that are restored into their own directory would need an adoption, though no second log exists. |
 | Have recoveries read the file | Release 0.4's record did, and had [thirteen bugs](marks.md). The numbers do not outlast a reboot. |
@@ -43,7 +43,8 @@ or a supervisor of 0.6 has said that the seat did. Otherwise an upgrade would lo
 | Have the node look at the path itself | An enclave may lack the right to follow it. |
 
 The supervisor looks every 250 ms, on a thread of its own. Its main loop can wait 2 s for the platform and 5 s for a second launch. In the node the news goes straight to the core, since the
-thread that locks directories can be waiting for the old disk.
+thread that locks directories can be waiting for the old disk. With one voter of three lost, another's link was pointed at nothing five times, on a crowded machine.
+The last acks came 0, 143, 249, 250 and 257 ms after the change.
 
 A path that leads nowhere counts as leading elsewhere. In 0.6 the node went on acking then (X554), but a disk with a copy may be mounted there at the next boot.
 
