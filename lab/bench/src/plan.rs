@@ -2,7 +2,7 @@
 //!
 //! Every thread and machine works out the same plan, and carries out its own hosts' share.
 
-use crate::workload::{Fault, FaultKind, Fleet, Pick, Workload};
+use crate::workload::{Fault, FaultKind, Fleet, Pick, SlowDisk, Workload};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
@@ -149,8 +149,13 @@ impl Chooser<'_> {
             let programs = self.programs(index, fault.kind);
             let programs =
                 take(programs, &mut programs_free_at, from, over_at(&fault), BOOT_ALLOWANCE);
-            let hosts =
-                take(self.hosts(index, fault.kind), &mut hosts_free_at, from, to, Duration::ZERO);
+            let hosts = match fault.kind {
+                FaultKind::HostSlowDisk(SlowDisk { zone: Some(zone), .. }) => {
+                    let of_zone = (0..fleet.hosts).filter(|&it| self.workload.zone_of(it) == zone);
+                    hold(of_zone.collect(), &mut hosts_free_at, to)
+                }
+                kind => take(self.hosts(index, kind), &mut hosts_free_at, from, to, Duration::ZERO),
+            };
             PlannedFault { fault, programs, hosts }
         };
         faults.into_iter().enumerate().map(plan).collect()
@@ -177,11 +182,26 @@ impl Chooser<'_> {
     fn hosts(&self, index: usize, kind: FaultKind) -> Wanted {
         match kind {
             FaultKind::HostNetwork { hosts, .. } | FaultKind::HostFlood { hosts, .. } => {
-                let order = self.workload.shuffled(self.workload.fleet.hosts, "hosts", index);
-                Wanted { order, count: hosts }
+                Wanted { order: self.hosts_in_order(Pick::Any, index), count: hosts }
+            }
+            FaultKind::HostSlowDisk(SlowDisk { hosts: Some(count), pick, .. }) => {
+                Wanted { order: self.hosts_in_order(pick, index), count }
             }
             _ => Wanted::default(),
         }
+    }
+
+    /// A host is as hot as its hottest program.
+    fn hosts_in_order(&self, pick: Pick, index: usize) -> Vec<usize> {
+        let mut order = self.workload.shuffled(self.workload.fleet.hosts, "hosts", index);
+        if pick == Pick::Hottest {
+            let mut ranks = vec![usize::MAX; order.len()];
+            for (rank, &program) in self.by_heat.iter().enumerate().rev() {
+                ranks[self.workload.host_of(program)] = rank;
+            }
+            order.sort_by_key(|&host| ranks[host]);
+        }
+        order
     }
 }
 
@@ -203,9 +223,14 @@ fn take(
     order.retain(|&victim| free_at[victim] <= from + grace);
     order.sort_by_key(|&victim| free_at[victim] > from);
     order.truncate(count);
+    hold(order, free_at, to + grace)
+}
+
+fn hold(victims: Vec<usize>, free_at: &mut [Duration], until: Duration) -> Vec<usize> {
     // Even a fault of no length holds its victims against another at the same instant.
-    order.iter().for_each(|&victim| free_at[victim] = to + grace + Duration::from_nanos(1));
-    order
+    let free = until + Duration::from_nanos(1);
+    victims.iter().for_each(|&victim| free_at[victim] = free_at[victim].max(free));
+    victims
 }
 
 #[cfg(test)]
@@ -228,6 +253,24 @@ mod tests {
         assert_eq!(sets[1], sets[2], "the clones were done long before the rollback");
         let hottest = plan.shares[plan.faults[0].programs[0]];
         assert!(plan.shares.iter().all(|&share| share <= hottest));
+    }
+
+    #[test]
+    fn slow_disks_take_the_hottest_programs_host_and_pass_over_those_that_are_slow_already() {
+        let plan = plan(include_str!("../../../workloads/bad-disks.toml"));
+        let hosts: Vec<_> = plan.faults.iter().map(|fault| &fault.hosts).collect();
+        assert_eq!(Vec::from_iter(hosts.iter().map(|it| it.len())), [20, 1, 20, 20, 5]);
+        let hottest = (0..40_000).max_by(|&a, &b| plan.shares[a].total_cmp(&plan.shares[b]));
+        assert_eq!(*hosts[1], [hottest.unwrap() % 2000]);
+
+        let fault = |keys| format!("[[fault]]\nkind = \"host-slow-disk\"\ndelay_ms = 1\n{keys}\n");
+        let text = include_str!("../../../workloads/smoke.toml").to_owned()
+            + &fault("at_s = 0\nfor_s = 3\nzone = 2")
+            + &fault("at_s = 1\nfor_s = 0\nzone = 2")
+            + &fault("at_s = 2\nfor_s = 1\nhosts = 20");
+        let faults = self::plan(&text).faults;
+        assert!(faults[..2].iter().all(|fault| fault.hosts == [2, 5, 8, 11, 14, 17]));
+        assert!(faults[2].hosts.len() == 14 && faults[2].hosts.iter().all(|host| host % 3 != 2));
     }
 
     #[test]

@@ -21,6 +21,7 @@ pub struct Report {
     pub fenced: u64,
     pub mesh: Mesh,
     pub hedges: Hedges,
+    pub slow_disks: SlowDisks,
     #[serde(rename = "floor")]
     pub baseline: Baseline,
     /// How late the fleet made its calls. It is part of each wait, and no fault of the mesh.
@@ -81,6 +82,14 @@ pub struct Mesh {
     /// Nodes that died although no fault killed them.
     pub crashes: u32,
     pub volumes: u64,
+}
+
+/// The syncs and reads that `host-slow-disk` faults delayed, and on how many hosts.
+#[derive(Debug, Clone, Default, Serialize)]
+pub struct SlowDisks {
+    pub hosts: usize,
+    pub syncs: u64,
+    pub reads: u64,
 }
 
 /// Requests that a relay also sent on a second link.
@@ -156,6 +165,11 @@ impl Report {
                 rejoin_s: rounded(mesh.slowest_rejoin.as_secs_f64()),
             },
             hedges: Hedges { by_agents: fleet.hedges, by_gateways: mesh.hedges },
+            slow_disks: SlowDisks {
+                hosts: fleet.delayed.hosts.len(),
+                syncs: fleet.delayed.syncs,
+                reads: fleet.delayed.reads,
+            },
             baseline: Baseline {
                 p50_ms: baseline.quantile_ms(0.5),
                 p99_ms: baseline.quantile_ms(0.99),
@@ -238,6 +252,9 @@ impl fmt::Display for Report {
         writeln!(f, "{elections} elections, {crashes} crashes, slowest rejoin {rejoin_s} s")?;
         let Hedges { by_agents, by_gateways } = self.hedges;
         writeln!(f, "hedges  {by_agents} by agents, {by_gateways} by gateways")?;
+        if let SlowDisks { hosts: hosts @ 1.., syncs, reads } = self.slow_disks {
+            writeln!(f, "disks   {syncs} syncs and {reads} reads were delayed, on {hosts} hosts")?;
+        }
         let disks = match self.host_disk {
             HostDisk::Modelled => "modelled",
             HostDisk::Real => "real",

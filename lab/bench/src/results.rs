@@ -6,7 +6,7 @@ use crate::waits::Waits;
 use crate::workload::Seconds;
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
@@ -99,6 +99,16 @@ pub struct FleetResults {
     pub hedges: u64,
     #[serde(default)]
     pub breakdown: Breakdown,
+    #[serde(default)]
+    pub delayed: Delayed,
+}
+
+/// What `host-slow-disk` faults held up.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Delayed {
+    pub hosts: BTreeSet<usize>,
+    pub syncs: u64,
+    pub reads: u64,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -283,6 +293,9 @@ impl FleetResults {
         self.fenced += other.fenced;
         self.hedges += other.hedges;
         self.breakdown.merge(other.breakdown);
+        self.delayed.hosts.extend(other.delayed.hosts);
+        self.delayed.syncs += other.delayed.syncs;
+        self.delayed.reads += other.delayed.reads;
         self.late.merge(&other.late);
         self.violations.merge(other.violations);
         self.unbootable.merge(other.unbootable);

@@ -7,8 +7,8 @@ use crate::plan::Plan;
 use crate::workload::Workload;
 use rand::Rng;
 use rand::rngs::SmallRng;
-use rand_distr::Exp1;
 use rand_distr::weighted::WeightedAliasIndex;
+use rand_distr::{Exp1, Zipf};
 use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;
 use std::collections::{BTreeMap, BinaryHeap};
@@ -42,7 +42,7 @@ pub struct Traffic {
     streams: Vec<Stream>,
     /// Each stream's next arrival, soonest first.
     due: BinaryHeap<Reverse<(Duration, usize)>>,
-    keys: u32,
+    keys: Keys,
     deletes: f64,
 }
 
@@ -56,6 +56,14 @@ struct Stream {
     weights: WeightedAliasIndex<f64>,
 }
 
+/// How a volume's keys are drawn.
+struct Keys {
+    count: u32,
+    ranks: Option<Zipf<f64>>,
+    /// From one rank's key to the next. Hot keys that were neighbours would flatter any cache of blocks.
+    stride: u64,
+}
+
 /// Rates for the whole fleet, and when they apply.
 struct Source {
     number: usize,
@@ -67,7 +75,8 @@ struct Source {
 impl Traffic {
     pub fn new(plan: &Plan, hosts: &[usize]) -> Self {
         let workload = &plan.workload;
-        let (keys, deletes) = (workload.fleet.keys_per_volume, workload.traffic.deletes.0);
+        let keys = Keys::new(workload.fleet.keys_per_volume, workload.traffic.key_zipf);
+        let deletes = workload.traffic.deletes.0;
         let mut traffic = Self { streams: Vec::new(), due: BinaryHeap::new(), keys, deletes };
         let (warmup, end) = (workload.warmup_s.0, workload.warmup_s.0 + workload.duration_s.0);
 
@@ -136,7 +145,7 @@ impl Traffic {
             None => drop(PeekMut::pop(soonest)),
         }
         let program = stream.programs[stream.rng.sample(&stream.weights)];
-        let key = stream.rng.random_range(0..self.keys);
+        let key = self.keys.draw(&mut stream.rng);
         let ask = if stream.rng.random_bool(stream.read_share) {
             Ask::Get { key }
         } else if stream.rng.random_bool(self.deletes) {
@@ -146,6 +155,31 @@ impl Traffic {
         };
         Some(Arrival { at, program, ask })
     }
+}
+
+impl Keys {
+    fn new(count: u32, skew: f64) -> Self {
+        const GOLDEN_SECTION: f64 = 0.618_034;
+        let ranks = Zipf::new(count.into(), skew).expect("the workload's limits were checked");
+        let mut strides = (f64::from(count) * GOLDEN_SECTION) as u64..;
+        let stride = strides.find(|&stride| common_divisor(stride, count.into()) == 1);
+        Self {
+            count,
+            ranks: (skew > 0.0).then_some(ranks),
+            stride: stride.expect("count - 1 is one"),
+        }
+    }
+
+    fn draw(&self, rng: &mut SmallRng) -> u32 {
+        match self.ranks {
+            Some(ranks) => (rng.sample(ranks) as u64 * self.stride % u64::from(self.count)) as u32,
+            None => rng.random_range(0..self.count),
+        }
+    }
+}
+
+fn common_divisor(a: u64, b: u64) -> u64 {
+    if b == 0 { a } else { common_divisor(b, a % b) }
 }
 
 impl Stream {
@@ -188,6 +222,37 @@ mod tests {
         near(15_000.0 / harmonic, &|arrival| {
             arrival.program == hottest && arrival.at.as_secs() < 5
         });
+    }
+
+    #[test]
+    fn skewed_keys_follow_their_ranks_reach_every_key_and_lie_apart() {
+        let text = include_str!("../../../workloads/smoke.toml");
+        let text = text.replace("[traffic]", "[traffic]\nkey_zipf = 1");
+        let all = arrivals(&Plan::new(Workload::parse(&text, 1.0).unwrap()), 0..20);
+        let mut counts: Vec<(f64, u32)> = (0..64).map(|key| (0.0, key)).collect();
+        for Arrival {
+            ask: Ask::Put { key, .. } | Ask::Delete { key } | Ask::Get { key }, ..
+        } in &all
+        {
+            counts[*key as usize].0 += 1.0;
+        }
+        counts.sort_by(|a, b| b.0.total_cmp(&a.0));
+        let harmonic: f64 = (1..=64).map(|rank| 1.0 / f64::from(rank)).sum();
+        for (rank, (found, _)) in (1..).zip(&counts) {
+            let expected = all.len() as f64 / harmonic / f64::from(rank);
+            assert!((found - expected).abs() < 4.0 * expected.sqrt(), "{found} is not {expected}");
+        }
+        assert!(counts[0].1.abs_diff(counts[1].1) > 16);
+    }
+
+    #[test]
+    fn keys_stay_in_range_at_the_limits() {
+        let mut rng = plan().workload.rng("test", 0);
+        for (count, skew) in [1, 2, 55_000_000, u32::MAX].map(|n| [(n, 1e-9), (n, 100.0)]).concat()
+        {
+            let keys = Keys::new(count, skew);
+            assert!((0..1000).all(|_| keys.draw(&mut rng) < count));
+        }
     }
 
     #[test]

@@ -3,6 +3,7 @@
 use super::Setup;
 use super::calls::{answer_of, key_of};
 use super::disks::{Disk, Opening};
+use super::network::Host;
 use super::port::{Address, Event, Port};
 use super::program::{Instance, Life, Program};
 use super::shard::Context;
@@ -65,12 +66,13 @@ impl Program {
     pub fn begin_boot(&mut self, launch: Launch, cx: &mut Context) -> io::Result<()> {
         let address = Address { slot: self.slot, instance: cx.witness.next_instance(self.number) };
         let port = Port { mailbox: cx.mailbox.clone(), address };
-        let machine = &cx.network.hosts[self.host].machine;
+        let Host { machine, slow_spells, .. } = &cx.network.hosts[self.host];
         let Setup { site, run, .. } = cx.setup;
         let credentials =
             site.credentials(machine, &crate::volume_name(run, self.number), self.cell);
         let options = Options { timeout: cx.timeout(), ..Options::default() };
-        let opening = launch.disk.boot(credentials, port.clone(), options)?;
+        let opening =
+            launch.disk.boot(credentials, port.clone(), options, slow_spells.is_some())?;
         port.post(Event::Woken);
         self.instances.push(Instance {
             address,

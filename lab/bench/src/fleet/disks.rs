@@ -1,11 +1,13 @@
 //! The hosts' disks: modelled in memory, or real directories.
 
 use super::port::{Event, Port};
+use super::slow_disks::Slowed;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use std::io;
 use std::path::PathBuf;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_adversary::disk::{ModelDisk, Snapshot};
 use tallyguard_enclave::Dir;
@@ -72,16 +74,32 @@ impl Disk {
         credentials: Credentials,
         port: Port,
         options: Options,
+        has_slow_spells: bool,
     ) -> io::Result<Opening> {
+        let boot = Boot { credentials, port: port.clone(), options, has_slow_spells };
         Ok(match self {
             Self::Modelled(model) => {
-                let link = port.clone();
-                let disk = model.mount(move |sync| port.post(Event::Syncing(sync)));
-                Box::pin(Volume::open(credentials, disk, link, options))
+                boot.on(model.mount(move |sync| port.post(Event::Syncing(sync))))
             }
-            Self::Real(path, threads) => {
-                Box::pin(Volume::open(credentials, threads.disk(Dir::at(path)?), port, options))
-            }
+            Self::Real(path, threads) => boot.on(threads.disk(Dir::at(path)?)),
         })
+    }
+}
+
+struct Boot {
+    credentials: Credentials,
+    port: Port,
+    options: Options,
+    has_slow_spells: bool,
+}
+
+impl Boot {
+    fn on(self, disk: impl tallyguard_sdk::Disk) -> Opening {
+        let Self { credentials, port, options, has_slow_spells } = self;
+        if has_slow_spells {
+            let disk = Slowed { disk: Arc::new(disk), port: port.clone() };
+            return Box::pin(Volume::open(credentials, disk, port, options));
+        }
+        Box::pin(Volume::open(credentials, disk, port, options))
     }
 }

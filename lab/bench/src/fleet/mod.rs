@@ -13,6 +13,7 @@ mod program;
 mod score;
 mod script;
 mod shard;
+mod slow_disks;
 mod stages;
 mod timers;
 

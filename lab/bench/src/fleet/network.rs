@@ -2,6 +2,7 @@
 
 use super::Setup;
 use super::port::{Address, Event, Mailbox};
+use super::slow_disks::SlowSpells;
 use crate::workload::FaultKind;
 use mio::Registry;
 use slab::Slab;
@@ -31,7 +32,10 @@ enum Bound {
 }
 
 pub struct Host {
+    /// In the whole fleet.
+    pub number: usize,
     pub machine: Machine,
+    pub slow_spells: Option<SlowSpells>,
     /// When it floods the mesh, from the start of the measured time.
     pub floods: Vec<Range<Duration>>,
     to_record: usize,
@@ -61,12 +65,13 @@ impl Host {
                 let (delay, reorder) = (delay_ms.0, 0.0);
                 mischief
                     .push((during, Mischief { drop, duplicate, replay, corrupt, reorder, delay }));
-            } else {
+            } else if let FaultKind::HostFlood { .. } = planned.fault.kind {
                 floods.push(during);
             }
         }
         let to_record = if floods.is_empty() { 0 } else { KEPT_FOR_FLOODS };
-        Self { machine: setup.site.enrol(), floods, to_record, mischief, clients: Slab::new() }
+        let (machine, slow_spells) = (setup.site.enrol(), SlowSpells::of(setup.plan, number));
+        Self { number, machine, slow_spells, floods, to_record, mischief, clients: Slab::new() }
     }
 
     /// What becomes of the host's envelopes at this point of the measured time, if anything does.

@@ -1,5 +1,6 @@
 //! How a volume reaches its shard. The SDK's traits allow any thread, so all goes by a mailbox.
 
+use super::slow_disks::HeldOp;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::Wake;
 use tallyguard_adversary::disk::PendingSync;
@@ -21,6 +22,8 @@ pub enum Event {
     Receive(Captured),
     WantsTick,
     Tick,
+    DiskAsked(Box<HeldOp>),
+    DiskDelayed(Box<HeldOp>),
     Syncing(PendingSync),
     Synced(PendingSync),
     /// Its boot, or its oldest call, may have ended.

@@ -146,6 +146,8 @@ impl Program {
             }
             (_, Event::WantsTick) => cx.timers.set_tick(cx.now, it.address),
             (_, Event::Tick) => it.inbox.iter().for_each(Inbox::tick),
+            (_, Event::DiskAsked(op)) => op.schedule(it.address, self.host, cx),
+            (_, Event::DiskDelayed(op)) => op.release(),
             (_, Event::Syncing(sync)) => {
                 let due = cx.now + cx.setup.disks.draw_sync(&mut cx.rng);
                 cx.timers.set(due, Alarm::Instance(it.address, Event::Synced(sync)));

@@ -1,7 +1,7 @@
 //! The `[[fault]]` tables of a workload.
 
 use super::link_fault::LinkFault;
-use super::{Millis, Pick, Seconds, Share};
+use super::{Millis, Pick, Seconds, Share, SlowDisk};
 use serde::Deserialize;
 use std::ops::Range;
 use std::time::Duration;
@@ -148,6 +148,7 @@ pub enum FaultKind {
         #[serde(default)]
         with: Flooding,
     },
+    HostSlowDisk(SlowDisk),
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Deserialize)]
@@ -219,6 +220,7 @@ impl FaultKind {
             | Self::ProgramTamper { for_s, .. }
             | Self::ProgramPause { for_s, .. }
             | Self::HostNetwork { for_s, .. }
+            | Self::HostSlowDisk(SlowDisk { for_s, .. })
             | Self::HostFlood { for_s, .. } => for_s.0,
         }
     }
@@ -290,6 +292,7 @@ impl FaultKind {
             | Self::ProgramClone { programs, .. }
             | Self::ProgramPause { programs, .. } => Some(programs),
             Self::HostNetwork { hosts, .. } | Self::HostFlood { hosts, .. } => Some(hosts),
+            Self::HostSlowDisk(slow) => slow.hosts.as_mut(),
             Self::CellGrowth { volumes } => Some(volumes),
             _ => None,
         }

@@ -1,6 +1,6 @@
 //! Values that parse, but that no run could follow.
 
-use super::{Burst, Fault, FaultKind, LinkFault, Peers, Seconds, Target, Workload};
+use super::{Burst, Fault, FaultKind, LinkFault, Peers, Seconds, SlowDisk, Target, Workload};
 use crate::report::Report;
 use std::fmt::Display;
 use std::ops::RangeInclusive;
@@ -12,6 +12,7 @@ const MAX_GATEWAYS_TAKEN: usize = 64;
 const MAX_PROGRAMS: usize = 10_000_000;
 const MAX_CLONES: usize = 1_000;
 const MAX_RATE: f64 = 1e8;
+const MAX_SKEW: f64 = 100.0;
 const SHORTEST_FLAP: Duration = Duration::from_millis(1);
 const MAX_VALUE: usize = 1 << 20;
 const MAX_LIVE: usize = 256 << 20;
@@ -66,7 +67,8 @@ pub(super) fn check(workload: &Workload) -> Checked {
     fleet(workload)?;
     let (place, traffic) = (Place::Table("traffic"), &workload.traffic);
     place.rates(traffic.writes_per_s, traffic.reads_per_s)?;
-    place.within("zipf", traffic.zipf, 0.0..=100.0)?;
+    place.within("zipf", traffic.zipf, 0.0..=MAX_SKEW)?;
+    place.within("key_zipf", traffic.key_zipf, 0.0..=MAX_SKEW)?;
     for (field, &bound) in &workload.expect {
         let place = Place::Table("expect");
         place.require(
@@ -96,6 +98,8 @@ fn fleet(Workload { fleet, .. }: &Workload) -> Checked {
     let place = Place::Table("fleet");
     place.within("programs", fleet.programs, 1..=MAX_PROGRAMS)?;
     place.within("hosts", fleet.hosts, 1..=MAX_PROGRAMS)?;
+    let problem = format!("must be 1, not {}: a volume has one copy", fleet.copies);
+    place.require("copies", fleet.copies == 1, problem)?;
     place.within("keys_per_volume", fleet.keys_per_volume, 1..=u32::MAX)?;
     let [least, most] = fleet.value_bytes;
     place.within("value_bytes", most, 0..=MAX_VALUE)?;
@@ -134,6 +138,7 @@ fn fault(place: Place, fault: &Fault, workload: &Workload) -> Checked {
     let programs = |count| place.within("programs", count, 0..=fleet.programs);
     match fault.kind {
         FaultKind::LinkFault(link) => link_fault(place, link, nodes),
+        FaultKind::HostSlowDisk(slow) => slow_disk(place, slow, workload),
         FaultKind::NodeClone { count, .. } => place.within("count", count, 1..=MAX_NODES),
         FaultKind::GatewayKill { count, .. } | FaultKind::GatewayPause { count, .. } => {
             place.within("count", count, 1..=MAX_GATEWAYS_TAKEN)
@@ -160,6 +165,18 @@ fn fault(place: Place, fault: &Fault, workload: &Workload) -> Checked {
         }
         _ => Ok(()),
     }
+}
+
+fn slow_disk(place: Place, fault: SlowDisk, workload: &Workload) -> Checked {
+    let one_of = "a host-slow-disk takes one of `hosts` and `zone`";
+    match (fault.hosts, fault.zone) {
+        (Some(hosts), None) => place.within("hosts", hosts, 0..=workload.fleet.hosts),
+        (None, Some(zone)) => place.within("zone", zone, 0..=workload.mesh.zones - 1),
+        (Some(_), Some(_)) => place.require("zone", false, one_of),
+        (None, None) => place.require("kind", false, one_of),
+    }?;
+    let is_in_order = !fault.delay_ms.range().is_empty();
+    place.require("delay_ms", is_in_order, "must give the shorter delay first")
 }
 
 fn link_fault(place: Place, fault: LinkFault, nodes: usize) -> Checked {

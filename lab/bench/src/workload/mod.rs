@@ -4,12 +4,14 @@ mod fault;
 mod limits;
 mod link_fault;
 mod parse;
+mod slow_disk;
 #[cfg(test)]
 mod tests;
 
 pub use fault::{Fault, FaultKind, Flooding, Tamper, Target};
 pub use link_fault::{Direction, LinkFault, Peers};
 pub use parse::BadWorkload;
+pub use slow_disk::{Delay, SlowDisk};
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -52,6 +54,9 @@ pub struct Mesh {
 pub struct Fleet {
     pub programs: usize,
     pub hosts: usize,
+    /// Of each volume.
+    #[serde(default = "fault::one")]
+    pub copies: usize,
     pub keys_per_volume: u32,
     pub value_bytes: [usize; 2],
     // Gains reads that find their keys; not measured. Off, since it lengthens the start. Turn it on
@@ -79,6 +84,8 @@ pub struct Traffic {
     #[serde(default)]
     pub zipf: f64,
     #[serde(default)]
+    pub key_zipf: f64,
+    #[serde(default)]
     pub deletes: Share,
 }
 
@@ -95,7 +102,7 @@ pub struct Burst {
     pub pick: Pick,
 }
 
-/// Which programs a burst or a fault takes.
+/// Which programs or hosts a burst or a fault takes.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Pick {

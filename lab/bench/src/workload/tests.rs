@@ -54,6 +54,11 @@ fn a_mistake_is_refused_with_its_key_and_line() {
         ("value_bytes = [32, 256]", "value_bytes = [256, 32]", "value_bytes"),
         ("value_bytes = [32, 256]", "value_bytes = [1, 2000000]", "value_bytes"),
         ("zipf = 0.8", "zipf = nan", "zipf"),
+        ("zipf = 0.8", "key_zipf = -1", "key_zipf"),
+        ("keys_per_volume = 64", "copies = 3\nkeys_per_volume = 64", "copies"),
+        ("keys_per_volume = 64", "copies = 0\nkeys_per_volume = 64", "copies"),
+        ("kind = \"node-pause\"", "kind = \"host-loss\"", "kind"),
+        ("kind = \"node-pause\"", "kind = \"store-tamper\"", "kind"),
         ("zipf = 0.8", "deletes = 1.5", "deletes"),
         ("\"writes.failed\" = 0", "\"writes.lost\" = 0", "writes.lost"),
         ("disk = \"old\"", "disk = \"new\"", "disk"),
@@ -107,6 +112,35 @@ fn a_link_fault_that_makes_no_sense_is_refused() {
         let error = link_fault(keys).unwrap_err();
         assert!(matches!(&error, BadWorkload::Key { key: found, .. } if found == key), "{error}");
     }
+}
+
+#[test]
+fn a_slow_disk_that_makes_no_sense_is_refused_and_only_its_hosts_are_scaled() {
+    let parse = |keys: &str, scale| {
+        let table = format!("[[fault]]\nat_s = 1\nkind = \"host-slow-disk\"\nfor_s = 9\n{keys}");
+        Workload::parse(&format!("{ZONE_OUTAGE}{}", table.replace("; ", "\n")), scale)
+    };
+    for (keys, key) in [
+        ("delay_ms = 5", "kind"),
+        ("hosts = 1; zone = 1; delay_ms = 5", "zone"),
+        ("hosts = 2001; delay_ms = 5", "hosts"),
+        ("zone = 3; delay_ms = 5", "zone"),
+        ("zone = 1; delay_ms = -5", "delay_ms"),
+        ("zone = 1; delay_ms = [9, 5]", "delay_ms"),
+        ("zone = 1; delay_ms = [5]", "delay_ms"),
+        ("zone = 1; delay_ms = [5, 6, 7]", "delay_ms"),
+        ("zone = 1; delay_ms = 5; cell = 0", "cell"),
+    ] {
+        let error = parse(keys, 1.0).unwrap_err();
+        assert!(matches!(&error, BadWorkload::Key { key: found, .. } if found == key), "{error}");
+    }
+    let scaled = ["hosts = 20; delay_ms = 0.5", "zone = 2; delay_ms = [1, 2.5]"].map(|keys| {
+        let FaultKind::HostSlowDisk(it) = parse(keys, 0.1).unwrap().faults[1].kind else {
+            panic!()
+        };
+        (it.hosts, it.zone, it.delay_ms.range().end().as_micros())
+    });
+    assert_eq!(scaled, [(Some(2), None, 500), (None, Some(2), 2500)]);
 }
 
 #[test]

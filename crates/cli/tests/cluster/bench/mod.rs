@@ -8,6 +8,7 @@ mod node_faults;
 mod program_faults;
 mod running;
 mod shapes;
+mod slow_disks;
 
 use crate::support::{Mesh, run, tallyguard};
 use serde_json::Value;

@@ -1,0 +1,120 @@
+//! The fault `host-slow-disk`: a sync or a read waits on its shard's timer before the disk gets it.
+//!
+//! So it holds none of the threads that real disks share, and no other host feels it.
+
+use super::port::{Address, Event, Port};
+use super::shard::Context;
+use super::timers::Alarm;
+use crate::plan::Plan;
+use crate::workload::FaultKind;
+use rand::Rng;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+use std::time::Duration;
+use tallyguard_sdk::{Completion, Disk, DiskOp, News};
+
+/// When one host's disk is slow, from the start of the measured time, and by how much.
+pub struct SlowSpells(Vec<(Range<Duration>, RangeInclusive<Duration>)>);
+
+impl SlowSpells {
+    /// None if no fault ever slows that host's disk.
+    pub fn of(plan: &Plan, host: usize) -> Option<Self> {
+        let spells = plan.faults.iter().filter_map(|planned| match planned.fault.kind {
+            FaultKind::HostSlowDisk(slow) if planned.hosts.contains(&host) => {
+                Some((planned.fault.during(), slow.delay_ms.range()))
+            }
+            _ => None,
+        });
+        Some(Self(spells.collect())).filter(|spells| !spells.0.is_empty())
+    }
+
+    /// The delays of spells that overlap add up.
+    fn draw(&self, at: Duration, rng: &mut impl Rng) -> Duration {
+        let current = self.0.iter().filter(|(during, _)| during.contains(&at));
+        current.map(|(_, delay)| rng.random_range(delay.clone())).sum()
+    }
+}
+
+/// The disk of a host that has slow spells.
+pub struct Slowed {
+    pub disk: Arc<dyn Disk>,
+    pub port: Port,
+}
+
+impl Disk for Slowed {
+    fn submit(&self, op: DiskOp, done: Completion) {
+        let access = match op {
+            DiskOp::Append { .. } | DiskOp::Sync(_) | DiskOp::Repair => Access::Sync,
+            DiskOp::Read { .. } | DiskOp::Check { .. } => Access::Read,
+            DiskOp::List { .. } | DiskOp::Trim { .. } | DiskOp::Remove(_) | DiskOp::StartAfresh => {
+                return self.disk.submit(op, done);
+            }
+        };
+        let held = HeldOp { disk: self.disk.clone(), access, op, done };
+        self.port.post(Event::DiskAsked(Box::new(held)));
+    }
+
+    fn note(&self, news: News) {
+        self.disk.note(news);
+    }
+}
+
+enum Access {
+    Sync,
+    Read,
+}
+
+/// A sync or a read that the disk has not seen yet.
+pub struct HeldOp {
+    disk: Arc<dyn Disk>,
+    access: Access,
+    op: DiskOp,
+    done: Completion,
+}
+
+impl HeldOp {
+    /// Releases it now, or once its delay is over. `host` counts among the shard's hosts.
+    pub fn schedule(self: Box<Self>, from: Address, host: usize, cx: &mut Context) {
+        let host = &cx.network.hosts[host];
+        let during = host.slow_spells.as_ref().zip(cx.now.checked_sub(cx.score.measured.start));
+        let delay = during.map_or(Duration::ZERO, |(spells, at)| spells.draw(at, &mut cx.rng));
+        if delay.is_zero() {
+            return self.release();
+        }
+        let delayed = &mut cx.score.results.delayed;
+        delayed.hosts.insert(host.number);
+        match self.access {
+            Access::Sync => delayed.syncs += 1,
+            Access::Read => delayed.reads += 1,
+        }
+        cx.timers.set(cx.now + delay, Alarm::Instance(from, Event::DiskDelayed(self)));
+    }
+
+    pub fn release(self) {
+        self.disk.submit(self.op, self.done);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::workload::Workload;
+    use std::collections::BTreeSet;
+
+    #[test]
+    fn a_delay_is_drawn_from_each_spell_that_is_on() {
+        let fault =
+            |keys: &str| format!("[[fault]]\nkind = \"host-slow-disk\"\nzone = 1\n{keys}\n");
+        let text = include_str!("../../../../workloads/smoke.toml").to_owned()
+            + &fault("at_s = 1\nfor_s = 2\ndelay_ms = [2, 5]")
+            + &fault("at_s = 2\nfor_s = 2\ndelay_ms = 100");
+        let plan = Plan::new(Workload::parse(&text, 1.0).unwrap());
+        assert!(SlowSpells::of(&plan, 0).is_none());
+        let (spells, mut rng) = (SlowSpells::of(&plan, 4).unwrap(), plan.workload.rng("test", 0));
+        let drawn = [0, 1, 2, 3, 4].map(|second| {
+            let draws = (0..99).map(|_| spells.draw(Duration::from_secs(second), &mut rng));
+            Vec::from_iter(BTreeSet::from_iter(draws.map(|delay| delay.as_millis())))
+        });
+        assert_eq!(drawn, [&[0][..], &[2, 3, 4], &[102, 103, 104], &[100], &[0]]);
+    }
+}
