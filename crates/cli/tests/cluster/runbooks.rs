@@ -483,14 +483,19 @@ fn the_checklist_brings_the_manuals_cell_back_with_its_margin() {
 #[test]
 fn the_checklist_recovers_a_cell_and_its_command_can_be_repeated_at_every_step() {
     let (mut operator, _) = Rehearsal::set_up();
-    let again = |operator: &mut Rehearsal| {
-        operator.shell("tallyguard recover --timeout 1 2>&1 && echo 'exit 0' || echo \"exit $?\"")
+    let again = |operator: &mut Rehearsal, said: &str, code: u8| {
+        // Only a run that is to give up is hurried, since one that opens the cell waits for syncs.
+        let timeout = if matches!(code, 2 | 3) { 1 } else { 30 };
+        let command = format!("tallyguard recover --timeout {timeout} 2>&1");
+        let output = operator.shell(&format!("{command} && echo 'exit 0' || echo \"exit $?\""));
+        assert_says(&output, &[said, &format!("exit {code}")]);
+        output
     };
     let load = operator.load();
     load.progress(50);
-    assert_says(&again(&mut operator), &["needs no recovery", "exit 0"]);
+    again(&mut operator, "needs no recovery", 0);
     operator.turn_to(RECOVERY, "Rehearse the loss").rest();
-    assert_says(&again(&mut operator), &["Seats [3]", "nothing was done", "exit 2"]);
+    assert_says(&again(&mut operator, "nothing was done", 2), &["Seats [3]"]);
 
     let halted = operator.turn_to(CHECKLIST, "The steps").next_block();
     assert_says(&halted, &["seat 3 says that it has halted"]);
@@ -500,11 +505,11 @@ fn the_checklist_recovers_a_cell_and_its_command_can_be_repeated_at_every_step()
         ("proposal has 0 of the 2", 6),
         ("confirmation has 0 of the 2", 6),
     ] {
-        assert_says(&again(&mut operator), &[said, &format!("exit {code}")]);
+        again(&mut operator, said, code);
         operator.next_block();
     }
     operator.next_block();
-    assert_says(&again(&mut operator), &["needs no recovery", "exit 0"]);
+    again(&mut operator, "needs no recovery", 0);
     assert_eq!(operator.status()["cells"][0]["view"]["generation"], 1);
     operator.assert_kept(&load.stop());
 }
