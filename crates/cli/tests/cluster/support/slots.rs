@@ -1,9 +1,10 @@
 //! Limits how many tests run a mesh at once, so that none starves the others' heartbeats.
+//! This holds under `cargo test`. Nextest gives each test a process, and has its own limit.
 
 use std::cell::RefCell;
 use std::sync::{Arc, Condvar, Mutex, Weak};
 
-const CORES_PER_TEST: usize = 3;
+const CORES_PER_TEST: usize = 2;
 
 static TAKEN: Mutex<usize> = Mutex::new(0);
 static FREED: Condvar = Condvar::new();
