@@ -67,7 +67,8 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     if !output.json {
         let dir = shlex::try_quote(&args.dir.to_string_lossy())?.into_owned();
         say(format_args!("next: tallyguard status --mesh {dir}"));
-        say(format_args!("      tallyguard run kv --mesh {dir} --volume notes --disk {dir}/notes"));
+        // The manual keeps its volumes on other disks, so sharing a name would raise an alarm.
+        say(format_args!("      tallyguard run kv --mesh {dir} --volume trial --disk {dir}/trial"));
     }
     signals.forever().next();
     Ok(())

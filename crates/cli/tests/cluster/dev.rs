@@ -1,6 +1,8 @@
 //! `dev` and `status`, from outside.
 
-use crate::support::{Dev, Mesh, Process, Signal, descendants, eventually, is_alive, run, signal};
+use crate::support::{
+    Dev, Mesh, Process, Signal, descendants, eventually, is_alive, run, signal, tallyguard,
+};
 use std::path::Path;
 
 #[test]
@@ -24,6 +26,17 @@ fn status_describes_each_node_and_a_killed_one_comes_back_as_a_new_member() {
     });
     assert_eq!(after["mesh_id"], before["mesh_id"]);
     assert_eq!(after["nodes"][2]["address"], nodes[2]["address"]);
+}
+
+#[test]
+fn the_command_that_dev_suggests_works_after_the_readmes() {
+    let mesh = Mesh::empty();
+    let mut dev = Process::spawn(&mut mesh.dev_command(&[])).expect_ready();
+    for text in [include_str!("../../../../README.md").into(), dev.await_error_line("run kv")] {
+        let (_, arguments) = text.split_once("tallyguard run kv").unwrap();
+        let arguments = arguments.lines().next().unwrap().split_whitespace();
+        run(tallyguard().args(["run", "kv"]).args(arguments).current_dir(mesh.scratch(""))).ok();
+    }
 }
 
 #[test]

@@ -93,9 +93,10 @@ impl Process {
     }
 
     #[track_caller]
-    pub fn await_error_line(&mut self, words: &str) {
+    pub fn await_error_line(&mut self, words: &str) -> String {
         let mut lines = std::iter::from_fn(|| self.error_lines.recv_timeout(TIMEOUT).ok());
-        assert!(lines.any(|line| line.contains(words)), "it never said {words:?}");
+        let found = lines.find(|line| line.contains(words));
+        found.unwrap_or_else(|| panic!("it never said {words:?}"))
     }
 
     #[track_caller]
