@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that was found since release 0.3: how it showed, its cause, the fix, its test and its cost. A file's `Status`
-line says whether it is fixed. The README's [known issues](../../README.md#known-issues) list the open ones, and say which have no test.
+line says whether it is fixed. The [known issues](../../docs/understand/known-issues.md) list the open ones, and [another page](../../docs/understand/limits.md) the limits that no fix can reach.
 All reviews and tests were done by models.
 
 | Files | Kind |
@@ -15,12 +15,47 @@ All reviews and tests were done by models.
 | N to V | Those of release 0.4, and of the work on 0.5 |
 | W, and K101 onwards | Those that were known of release 0.5 |
 | X, Y | What testers (X) and fixers (Y) found during the work on 0.6 |
+| Z | Those that were known of release 0.6, and what testers found during the work on 0.7 |
 
 The numbers with a P are [the promises](../checks/promises.md), and [`checks`](../checks) has each check's verdicts on them.
 
+## The work on 0.7
+
+| Bug | What happened | State | Test |
+|---|---|---|---|
+| [X600](X600-an-unmounted-disk-marks-a-successor-as-torn.md) | One run beside an unmounted disk marked a sound successor as torn. | fixed | `damage_is_accepted_in_place_of_a_successor_only_once_its_files_are_removed` |
+| [Z4](Z4-a-recovery-node-never-read-a-late-disk.md) | A recovery node never read a disk that was mounted late, and then deleted its log. | fixed | `a_disk_that_is_mounted_after_the_plan_is_read_and_replaces_that_plan` |
+| [Z1](Z1-parked-nodes-resumed-on-copies.md) | Parked nodes resumed on copies, and acked beside their old logs. | fixed | `parked_members_resume_on_copies_only_once_those_are_adopted` |
+| [Z2](Z2-a-node-in-old-log-forgot-its-old-disk.md) | A node in `old_log` forgot its old disk once its peers were healthy. | fixed | `a_copy_that_a_waiting_launch_is_given_serves_neither_that_launch_nor_the_next` |
+| [Z3](Z3-a-node-acked-on-a-disk-that-its-path-had-left.md) | A node acked on a disk that its data path had left. | fixed | `nor_does_a_waiting_launch_that_cannot_follow_resume_and_ack_where_it_is` |
+| [X460](X460-a-full-new-disk-lost-the-list.md), [X220](X220-a-left-read-only-disk-keeps-a-cell-down.md), [X523](X523-a-deleted-directory-that-is-in-use.md), [X541](X541-a-link-to-another-directory.md) | The lists of left disks were lost, or kept a node down. | fixed; the lists are gone | `a_copy_that_a_waiting_launch_is_given_serves_neither_that_launch_nor_the_next` |
+| [X484](X484-no-seal-if-the-directory-must-grow.md) | No log was sealed on a full disk if the directory had to grow. | fixed | `a_log_is_sealed_though_its_directory_cannot_grow` |
+| [X550](X550-a-renamed-directory-stays-lost.md) | A node stayed `lost` though a link led to its renamed directory. | fixed | `nodes_go_on_in_their_directories_once_a_link_leads_to_the_new_names` |
+| [X554](X554-a-data-path-that-leads-nowhere.md) | Nothing warned of a data path that led nowhere. | fixed | `a_data_path_that_leads_nowhere_is_an_obstacle_to_a_restart` |
+| [X462](X462-status-blamed-restarts-beside-parked-voters.md) | `status` said that a majority had restarted, beside parked voters. | fixed, but for a directory that missed the order | `known_issue_nor_by_a_mesh_directory_that_missed_the_shrinking` |
+| [Z5](Z5-new-skipped-a-registered-name.md) | `--new` gave a second tenant a name that its own directory had created. | fixed | `a_finished_name_is_new_only_to_its_request` |
+| [X455](X455-a-name-of-0.5-passes-for-new.md) | A name that 0.5 created passed for new in another directory. | fixed from level 7 | `a_name_that_was_entered_with_no_ticket_is_not_new` |
+| [N03](N03-new-signed-a-name-in-use.md) | A killed `--new` could be repeated only in its own directory, and racing commands could both succeed. | fixed; a lone cell's unbooted names are a limit | `a_killed_command_is_finished_elsewhere_only_with_its_request` |
+| [N06](N06-one-name-in-two-unicode-forms.md) | An ASCII name passed beside another directory's twin. | new names are ASCII; older twins are a limit | `no_new_volume_program_or_prefix_goes_beyond_ascii` |
+| [S40](S40-a-drain-signed-for-any-id-that-its-cell-listed.md) | A drain could move a forged record while the true cell was down. | fixed; a limit with `--unasked` | `no_volume_moves_while_the_cell_that_may_know_better` |
+| [X590](X590-a-raw-off-and-on-leave-the-keys-off.md), [X591](X591-a-script-between-off-and-on-cascades.md) | In SQLAlchemy, foreign keys stayed off, or stayed on and deleted child rows. | fixed | `test_the_drivers_own_connection_loses_no_rows_and_no_keys` |
+| [X592](X592-a-raw-user-version-outlasts-its-rollback.md) | A raw `PRAGMA user_version` outlasted its rollback. | fixed | `test_sqlalchemy_refuses_the_drivers_autocommit` |
+| [X333](X333-a-hooks-mark-outlived-it.md), [X361](X361-a-hook-that-raised-puts-others-in-doubt.md) | SQLAlchemy's mark of a running hook outlived it. | fixed; the patch is gone | `test_importing_the_dialect_replaces_nothing_of_sqlalchemys` |
+| [X332](X332-a-hooks-own-call-to-the-volume.md) | A hook's own call to the volume hid a saved commit. | fixed in `transact`, and a limit outside it | `test_a_hooks_own_call_to_the_volume_is_put_in_doubt_only_by_a_closure` |
+| [Z6](Z6-a-copied-table-inherited-an-avoided-index.md) | A copied table inherited an index that queries were meant to avoid. | fixed | `a_bulk_copy_of_its_table_does_not_inherit_it` |
+| [X593](X593-the-check-of-fts-calls-the-programs-format.md) | The check of a restored FTS table called the program's `format()`. | fixed | `so_they_can_whichever_functions_the_program_has_removed_or_replaced` |
+| [X442](X442-unreported-damage-to-an-idle-log.md) | An owner acked on after damage, or ended and lost a volume that its memory had. | a key-value owner heals; damage that is not healed in time is a limit | `kv_heals_before_it_acks_a_write_and_before_it_exits_at_the_end_of_its_input` |
+| [X481](X481-unsynced-bytes-damaged-through-a-mapping.md) | A bare program acked bytes that were damaged before their sync. | fixed | `nor_if_that_came_through_a_mapping` |
+| [X330](X330-a-backup-ended-an-owner-whose-child-writes.md), [X482](X482-a-reader-that-opens-for-writing.md) | A backup, a new date or a reader ended a bare owner. | fixed | `a_backup_a_new_date_or_a_write_of_the_same_bytes_stops_nothing` |
+| [J31](J31-short-records-over-a-long-one.md) | Short records over a long one ended a bare owner. | fixed | `short_records_may_follow_a_long_one_that_was_taken_back` |
+| [X305](X305-an-unlocked-log-with-reserved-room.md) | No successor booted beside an unlocked log. | fixed, for an appender of 0.7 | `appends_keep_no_successor_out_though_their_owner_is_closed_or_fenced` |
+| [X306](X306-a-taken-back-append-with-no-notice.md) | A taken-back append ended a successor. | fixed, for a predecessor of 0.7 | `a_predecessor_may_take_back_what_the_head_lacks` |
+| [Z20](Z20-devs-hint-raised-an-alarm.md) | The command that `dev` suggested raised an alarm after the README's. | fixed | `the_command_that_dev_suggests_works_after_the_readmes` |
+| [K101](K101-a-recovery-from-old-logs.md), [A08](A08-log-cut-short.md), [A17](A17-an-abandoned-founding-is-finished.md), [K03](K03-verdicts-counted-only-the-configs-seats.md), [K30](K30-giving-up-a-cell-forgot-its-revocations.md), [K104](K104-a-revocation-missed-a-cell-that-old-tools-moved-to.md), [K105](K105-a-given-up-cell-gave-a-name-a-second-volume.md), [F62](F62-a-withdrawn-revocation-blocks-a-recovery.md), [X113](X113-an-older-sqlite-added-other-digits-to-an-image.md), [A12](A12-fenced-write-stopped-a-loader.md) | Each needs a fact that no surviving party has, a compromised cell, or a wrong word from the operator. | limits | [The page of limits](../../docs/understand/limits.md) names them. |
+
 ## The work on 0.6
 
-Those that are not wholly fixed come first.
+This table is as of release 0.6, so the one above overrides it, and the tests of mechanisms that were since deleted are gone. Those that were not wholly fixed come first.
 
 | Bug | What happened | State | Test |
 |---|---|---|---|

@@ -1,6 +1,7 @@
 //! What must hold of the repository itself.
 
 mod imports;
+mod known_issues;
 mod layers;
 mod limits;
 mod links;
