@@ -252,11 +252,17 @@ fn an_identity_that_was_made_current_and_never_noted_is_not_gone_back_on() {
     assert_kept(&mesh, &written);
 }
 
+fn create_w_in_main(mesh: &Local) {
+    let what =
+        format!("--name kv --security-version 1 --volume w --out manifests --image {BINARY}");
+    mesh.operator(&format!("manifest program --new --cell main {what}")).ok();
+}
+
 #[test]
 fn an_old_copy_of_the_directory_pins_nothing_to_the_replaced_identity() {
     let mesh = two_cells();
     mesh.sign_volume(&["--new", "--cell", OTHER]);
-    mesh.sign_volume(&["--new", "--cell=main", "--volume=w"]);
+    create_w_in_main(&mesh);
     mesh.copy_directory();
     mesh.cut_power();
     let sign = format!(
@@ -328,7 +334,7 @@ fn nor_does_the_directory_of_a_founding_that_was_begun_again_elsewhere() {
 fn a_fix_that_was_signed_for_one_cell_is_still_not_pinned_to_another_that_is_silent() {
     let mesh = two_cells();
     mesh.sign_volume(&["--new", "--cell", OTHER]);
-    mesh.sign_volume(&["--new", "--cell=main", "--volume=w"]);
+    create_w_in_main(&mesh);
     mesh.cut_power();
     let fix = |volume| {
         let what = format!("--name kv --volume {volume} --out m --image {BINARY}");
