@@ -29,6 +29,8 @@ pub struct Attempt {
     pub named: Vec<SeatId>,
     /// By machine.
     pub lies: BTreeMap<usize, Lie>,
+    /// A disk that is shown empty is really gone, and is never mounted late.
+    pub has_lost_disks: bool,
     /// The operator has copied every log to every machine.
     pub is_pooled: bool,
     /// The operator has put back, whole, the logs that nodes had deleted.
@@ -172,7 +174,8 @@ impl World {
         let mut rng = SeededRng::new(self.now.as_nanos() as u64);
         for &(_, id) in nodes {
             let place = self.nodes[id].place;
-            let was_hidden = attempt.lies.get(&place.machine) == Some(&Lie::Empty);
+            let was_hidden =
+                attempt.lies.get(&place.machine) == Some(&Lie::Empty) && !attempt.has_lost_disks;
             if !was_hidden || attempt.is_pooled || self.logs_on(place).next().is_none() {
                 continue;
             }

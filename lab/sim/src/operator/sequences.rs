@@ -33,6 +33,7 @@ impl World {
     }
 
     fn recover_by(&mut self, attempt: Attempt) -> Checked {
+        let attempt = Attempt { has_lost_disks: true, ..attempt };
         self.attempt_recovery(0, attempt)?.map_err(|why| format!("no recovery: {why}"))
     }
 }
