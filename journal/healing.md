@@ -29,12 +29,19 @@ The design was "confirm, hold back acks, checkpoint, new log, advance". Reading 
 | Remove the damaged files first, for their room | The damage may be harmless: a copy with the same bytes, or a file that a checkpoint was replacing. The simulator catches it as a planted bug. |
 | With no room, serve reads although a write waits | The table shows that write. A later success promises that it was acked, so it cannot be undone, and to ack it would be a known lie. New writes are refused instead, so that none comes to wait. |
 | Reread every file each minute | A host with a thousand idle volumes would read them all from its disk, for ever. |
-| Let a boot pass over an old file with a damaged header | It cannot be told from another volume's file. The window is the few milliseconds between the advance and the removal, and the error names the file. |
+| Let a boot pass over an old file with a damaged header | It cannot be told from another volume's file. The owner renames it before the advance instead: see below. |
 | Tick idle volumes | Ten wake-ups a second for each. The link's thread already has a timer, and calls once a minute. |
 | Record a healing in the cell's events | It needs a new kind of request and a new level. The program's standard error names the file, which the cell could not. |
-| Have a promoted standby heal from its own memory | It would claim before any disk held the state. It is refused, as a cold boot is. |
+| Have a promoted standby heal from its own memory | It would claim before any disk held the state. That claim would fence an owner that can heal, or make a sound disk elsewhere stale. It is refused, as a cold boot is. |
 
-A healing removes the old files by name. If somebody has moved another volume's file over one of them, that goes too.
+## What a second reading changed
+
+| Found | Rule |
+|---|---|
+| A crash between the advance and the removal left a file that stopped every boot. And the removal went by name, so it could [destroy another volume's file](bugs/Z41-a-healing-removed-another-volumes-log.md). | The owner remembers each file's header, and renames one that has changed before it advances. No boot could have used that file, so this harms no head. Passing over such files at the boot was simpler, but would have let a volume boot among another's files. |
+| With no descriptor, or no right to write, the owner ended with the only copy. | A healing waits for those as it does for room. Only an error that speaks against the disk ends it. |
+| A close that found damage during an outage hung, and said nothing. It may only have been fenced. | It times out for the mesh's silence, but not for the disk. The instance then keeps itself alive until it has healed. A program that exits on that error loses the volume, where a hang would have saved it, so the error says so and the samples wait. |
+| [A close ended on a failed trim](bugs/Z40-a-close-ended-on-a-replaced-log.md), before it had looked for damage. | A trim that fails looks for damage first. |
 
 ## How it is checked
 

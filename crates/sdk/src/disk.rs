@@ -3,6 +3,7 @@
 //! Nothing that a disk says is believed. An honest one is needed only to boot again.
 
 use crate::Fingerprint;
+use rustix::io::Errno;
 use std::io;
 use std::time::Duration;
 pub use tallyguard_layout::{FileKind, FileName};
@@ -149,11 +150,21 @@ pub enum DiskReply {
 }
 
 /// How a [`DiskOp`] ended. An error ends the instance, unless it is from [`DiskOp::Repair`], or says
-/// that a healing has no room.
+/// that a healing lacks room, a descriptor or a permission.
 pub type DiskResult = io::Result<DiskReply>;
 
 pub(crate) fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+pub(crate) fn lacks_a_descriptor(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
+}
+
+/// Whether the host withholds room, a descriptor or a permission. That says nothing against the disk, so a
+/// healing waits for it.
+pub(crate) fn is_shortage(error: &io::Error) -> bool {
+    is_full(error) || lacks_a_descriptor(error) || error.kind() == io::ErrorKind::PermissionDenied
 }
 
 /// Tells apart the operations that can be outstanding together. Each lane has at most one.

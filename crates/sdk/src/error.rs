@@ -108,13 +108,20 @@ pub enum Stall {
     /// Too many earlier writes still wait for the disk or the mesh.
     #[error("too many earlier writes still wait for the disk or the mesh")]
     Backlog,
-    /// The volume's files are damaged, and there is no room to write them afresh. Only this instance's
-    /// memory may have the state, so keep it running.
+    /// The volume's files are damaged, and room, a descriptor or a permission is lacking to write them afresh.
+    /// Only this instance's memory may have the state, so keep it running.
     #[error(
-        "the volume's files are damaged, and its disk has no room to heal them; keep the program \
-         running, and make room"
+        "the volume's files are damaged, and there is no room to heal them, or no file can be made; \
+         keep the program running, and see its standard error"
     )]
     NoRoomToHeal,
+    /// A close has found the volume's files damaged, and the mesh did not answer in time. The instance
+    /// goes on trying while its process runs, and [`Volume::ended`](crate::Volume::ended) says when it is done.
+    #[error(
+        "the volume's files are damaged, and cannot be healed until a majority of the mesh answers; \
+         keep the program running, or the volume may be lost"
+    )]
+    Unhealed,
     /// A boot timed out, and was last answered by another cell. Any node's host can bring that
     /// about, so this and the next three prove nothing.
     #[error(

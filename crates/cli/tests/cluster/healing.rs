@@ -148,6 +148,44 @@ fn an_owner_with_no_room_to_heal_does_not_exit_until_it_has_some() {
 }
 
 #[test]
+fn a_sample_that_finds_damage_as_it_closes_in_an_outage_says_so_and_heals_afterwards() {
+    let mesh = Dev::start(&["--nodes", "3"]);
+    let disk = mesh.scratch("disk");
+    let mut kv = Program::start(mesh.run_command("kv", "v", &disk).arg("--timeout=5")).booted();
+    kv.put("key", "acked");
+    let nodes = [0, 1, 2].map(|index| mesh.node_pid(index));
+    nodes.into_iter().for_each(freeze);
+    damage_all(&disk, DAMAGES[3]);
+    kv.process.end_input();
+    kv.process.await_error_line("cannot be healed until a majority of the mesh answers");
+    nodes.into_iter().for_each(|node| signal(node, Signal::CONT));
+    assert_eq!(kv.finish(), Some(0));
+    assert_eq!(mesh.kv("v", &disk).booted().get("key").unwrap(), "acked");
+}
+
+#[test]
+fn a_healing_destroys_no_file_of_a_volume_that_has_taken_its_emptied_directory() {
+    let mesh = Dev::start(&["--nodes", "3"]);
+    let (disk, new_disk) = (mesh.scratch("disk"), mesh.scratch("new"));
+    let mut old = mesh.kv("old", &disk).booted();
+    old.put("key", "old");
+    let log = sealed_files(&disk).remove(0);
+    freeze(old.pid());
+    fs::remove_file(&log).unwrap();
+    let mut new = mesh.kv("new", &disk).booted();
+    new.put("key", "new");
+    assert_eq!(new.finish(), Some(0));
+    signal(old.pid(), Signal::CONT);
+    assert_eq!(old.finish(), Some(0));
+    old.process.await_error_line("another file had taken the name");
+
+    fs::create_dir_all(&new_disk).unwrap();
+    fs::rename(log.with_extension("log.aside"), new_disk.join(log.file_name().unwrap())).unwrap();
+    assert_eq!(mesh.kv("new", &new_disk).booted().get("key").unwrap(), "new");
+    assert_eq!(mesh.kv("old", &disk).booted().get("key").unwrap(), "old");
+}
+
+#[test]
 fn a_program_whose_directory_has_gone_fails_at_the_end_of_its_input() {
     let mesh = Dev::start(&["--nodes", "3"]);
     let disk = mesh.scratch("disk");

@@ -4,9 +4,9 @@
 //! these miss, the next boot refuses.
 
 use crate::Fingerprint;
+use crate::disk::lacks_a_descriptor;
 use crate::os::{SyncedBytes, fixed_length, is_held_by_its_maker};
 use rustix::fs::{AtFlags, StatxFlags, statx};
-use rustix::io::Errno;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::fd::AsFd;
@@ -121,10 +121,6 @@ fn modified(start: impl AsFd, name: &str) -> io::Result<(i64, u32)> {
     let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::EMPTY_PATH;
     let time = statx(start, name, flags, StatxFlags::MTIME)?.stx_mtime;
     Ok((time.tv_sec, time.tv_nsec))
-}
-
-fn lacks_a_descriptor(error: &io::Error) -> bool {
-    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
 }
 
 #[cfg(test)]

@@ -27,7 +27,7 @@ pub(super) struct Healing {
     /// An attempt has begun since the last rest.
     has_tried: bool,
     backoff: Backoff,
-    /// An attempt has found the disk full. New writes are refused, since reads would wait behind them.
+    /// An attempt has met a shortage, as of room. New writes are refused, since reads would wait behind them.
     pub lacks_room: bool,
     /// That of the last attempt's record. No later write may take it.
     pub counter: u64,
@@ -39,16 +39,14 @@ impl Healing {
         Self { stage, has_tried: false, backoff: Backoff::default(), lacks_room: false, counter: 0 }
     }
 
-    /// The disk has found more damage, or else no room.
-    pub fn set_back(&mut self, is_full: bool, bare: &mut BareInstance) {
-        match self.stage {
-            HealingStage::Writing => {
-                self.lacks_room |= is_full;
-                self.stage = HealingStage::Confirming(bare.ask_who_owns());
-            }
-            HealingStage::Clearing => self.stage = HealingStage::Resting,
-            HealingStage::Confirming(_) | HealingStage::Resting => {}
-        }
+    /// The disk has found more damage, or else a shortage.
+    pub fn set_back(&mut self, is_shortage: bool, bare: &mut BareInstance) {
+        self.stage = match self.stage {
+            HealingStage::Writing => HealingStage::Confirming(bare.ask_who_owns()),
+            HealingStage::Clearing => HealingStage::Resting,
+            HealingStage::Confirming(_) | HealingStage::Resting => return,
+        };
+        self.lacks_room |= is_shortage;
     }
 
     /// Whether what the disk still has under way was meant for the damaged files.

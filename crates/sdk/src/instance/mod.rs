@@ -294,6 +294,11 @@ impl Instance {
         matches!(&self.storage, Storage::Owning(owner) if owner.healing.is_some())
     }
 
+    /// Whether a close has found damage, and has yet to end.
+    pub(crate) fn heals_before_closing(&self) -> bool {
+        self.bare.ownership.heals_before_closing && self.ended().is_none()
+    }
+
     /// A failed operation ends the instance: after a failed sync, nobody knows what the disk holds.
     pub fn disk_done(&mut self, lane: Lane, result: DiskResult) {
         match (&mut self.storage, self.bare.claimant()) {

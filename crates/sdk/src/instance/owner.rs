@@ -7,7 +7,7 @@ use super::healing::Healing;
 use super::log::Log;
 use super::ownership::Course;
 use crate::Error;
-use crate::disk::{DiskReply, DiskResult, Lane, is_full};
+use crate::disk::{DiskReply, DiskResult, Lane, is_shortage};
 use crate::format::chain::counter_of;
 use crate::format::entry::KeyChange;
 use crate::store::Store;
@@ -118,7 +118,7 @@ impl ServingStore {
         let is_damaged = matches!(result, Ok(DiskReply::Damaged));
         match &mut self.healing {
             None if is_damaged => self.healing = Some(Healing::begin(bare)),
-            Some(healing) if is_damaged || result.as_ref().is_err_and(is_full) => {
+            Some(healing) if is_damaged || result.as_ref().is_err_and(is_shortage) => {
                 healing.set_back(!is_damaged, bare);
             }
             Some(healing) if healing.is_confirming() && result.is_ok() => {}

@@ -1,6 +1,7 @@
-//! Tells the host's log of a healing: why it began, that it lacks room, and that it has ended.
+//! Tells the host's log of a healing: why it began, what it lacks, and that it has ended.
 
 use super::host_log::{tell_host, tell_host_before_exit};
+use crate::disk::{is_full, is_shortage};
 use std::io;
 
 #[derive(Default)]
@@ -30,12 +31,19 @@ impl DamageReport {
         self.is_healing
     }
 
-    pub fn note_full_disk(&mut self) {
-        if self.is_healing && !std::mem::replace(&mut self.lacks_room, true) {
-            tell_host(
-                "warning: the volume has no room to heal. Keep this program running, and make room \
-                 on its disk for another copy of its data",
-            );
+    pub fn note_failure(&mut self, error: &io::Error) {
+        if self.is_healing && is_shortage(error) && !std::mem::replace(&mut self.lacks_room, true) {
+            tell_host(match is_full(error) {
+                true => {
+                    "warning: the volume has no room to heal. Keep this program running, and make \
+                         room on its disk for another copy of its data"
+                        .into()
+                }
+                false => format!(
+                    "warning: the volume cannot heal yet: {error}. Keep this program running, and \
+                     put that right"
+                ),
+            });
         }
     }
 

@@ -1,11 +1,12 @@
 //! A volume's disk operations, as system calls on a real directory.
 
 use super::damage_report::DamageReport;
+use super::former::FormerFiles;
 use super::held::HeldFiles;
 use super::inherited::{CHANGED, InheritedFiles, STORE, about};
 use super::needed::{NeededFiles, Rereading, check_whole};
 use super::notice::LockNotice;
-use crate::disk::{KEPT_FOR_DELETIONS, ROOM_PATIENCE, is_full};
+use crate::disk::{KEPT_FOR_DELETIONS, ROOM_PATIENCE, is_shortage, lacks_a_descriptor};
 use crate::fingerprint::Fingerprinter;
 use crate::{BootFiles, DiskOp, DiskReply, DiskResult, FileKind, FileName};
 use std::fs::File;
@@ -31,6 +32,7 @@ pub struct Directory {
     log: Mutex<Option<Growing>>,
     checkpoint: Mutex<Option<Growing>>,
     needed: Mutex<NeededFiles>,
+    former: Mutex<FormerFiles>,
     /// From a boot's listing until its sync. None until the first listing since then, which most boots do not repeat.
     held: Mutex<Option<HeldFiles>>,
     /// From the boot's sync until the files are known to be durable.
@@ -53,8 +55,9 @@ struct Growing {
 impl Directory {
     /// Takes the directory of one instance of one volume.
     pub fn new(dir: Dir) -> Self {
-        let (log, checkpoint, needed, held, inherited, last_removal, report) = Default::default();
-        Self { dir, log, checkpoint, needed, held, inherited, last_removal, report }
+        let (log, checkpoint, needed, former, held, inherited, last_removal, report) =
+            Default::default();
+        Self { dir, log, checkpoint, needed, former, held, inherited, last_removal, report }
     }
 
     /// Carries out `op`, and returns once it is done.
@@ -63,6 +66,10 @@ impl Directory {
     /// The operating system's, with the file's name. It is `NotFound` if the directory has been deleted,
     /// moved or replaced.
     pub fn perform(&self, op: DiskOp) -> DiskResult {
+        self.carry_out(op).inspect_err(|error| self.report().note_failure(error))
+    }
+
+    fn carry_out(&self, op: DiskOp) -> DiskResult {
         match op {
             DiskOp::List { .. } => return self.list(),
             DiskOp::Read { file, offset, length } => {
@@ -73,7 +80,13 @@ impl Directory {
             }
             DiskOp::Sync(files) => return self.sync(files),
             DiskOp::Repair => self.settle_inherited()?,
-            DiskOp::Trim { file, length } => self.trim(file, length).map_err(about(file))?,
+            DiskOp::Trim { file, length } => {
+                // It opens the file by its name, so damage can make it fail in any way.
+                if let Err(error) = self.trim(file, length).map_err(about(file)) {
+                    let checked = self.needed().check(&self.dir);
+                    return self.judge(checked.and(Err(error)));
+                }
+            }
             DiskOp::Remove(files) => return self.remove_all(files),
             DiskOp::Check { is_thorough } => {
                 let checked = self.needed().check(&self.dir);
@@ -85,7 +98,8 @@ impl Directory {
                 *self.slot(FileKind::Log) = None;
                 *self.slot(FileKind::Checkpoint) = None;
                 *self.inherited() = None;
-                *self.needed() = NeededFiles::default();
+                let former = std::mem::take(&mut *self.needed()).give_up(&self.dir, |_| true);
+                self.former().add(former);
                 self.report().note_attempt();
             }
         }
@@ -108,12 +122,11 @@ impl Directory {
         let appended = self
             .settle_inherited()
             .and_then(|()| self.append(file, offset, bytes).map_err(about(file)));
-        if appended.as_ref().is_err_and(is_full) {
-            self.report().note_full_disk();
-        }
         let checked = match appended {
             // After a failed sync, the disk is not trusted with a healing.
-            Err(it) if !is_full(&it) && ![ErrorKind::NotFound, CHANGED].contains(&it.kind()) => {
+            Err(it)
+                if !is_shortage(&it) && ![ErrorKind::NotFound, CHANGED].contains(&it.kind()) =>
+            {
                 Err(it)
             }
             appended => self.needed().check(&self.dir).and(appended),
@@ -132,7 +145,8 @@ impl Directory {
 
     fn remove_all(&self, files: Vec<FileName>) -> DiskResult {
         *self.last_removal() = Some(Instant::now());
-        self.needed().forget(&files);
+        let former = self.needed().give_up(&self.dir, |file| files.contains(file));
+        self.former().add(former);
         // What is to replace the files must be sound, since they may be the last that are.
         let successor = self.slot(FileKind::Checkpoint).take();
         let successor = successor.filter(|it| !files.contains(&it.name));
@@ -142,15 +156,27 @@ impl Directory {
         if self.judge(checked.and_then(|()| successor.map_or(Ok(()), reread)))? != DiskReply::Done {
             return Ok(DiskReply::Damaged);
         }
+        self.set_aside_for_a_healing()?;
         // A boot refuses a file with a damaged header, so no power cut may bring one back.
         let directory = ends_a_healing.then(|| self.dir.prepare_sync()).transpose()?;
         let is_pinned = files.iter().any(|&file| self.is_anothers_open_log(file));
-        files.into_iter().try_for_each(|file| self.remove(file, is_pinned).map_err(about(file)))?;
+        files.iter().try_for_each(|&file| self.remove(file, is_pinned).map_err(about(file)))?;
+        self.former().forget(&files);
         if let Some(directory) = directory {
+            self.former().remove_own(&self.dir)?;
             directory.sync()?;
             self.report().note_end();
         }
         Ok(DiskReply::Done)
+    }
+
+    fn set_aside_for_a_healing(&self) -> io::Result<()> {
+        let is_healing = self.report().is_healing();
+        if is_healing { self.former().set_aside(&self.dir) } else { Ok(()) }
+    }
+
+    fn former(&self) -> MutexGuard<'_, FormerFiles> {
+        self.former.lock().expect("no disk operation panics")
     }
 
     fn report(&self) -> MutexGuard<'_, DamageReport> {
@@ -232,6 +258,11 @@ impl Directory {
         }
         let growing = slot.as_mut().filter(|open| open.name == name).ok_or(ErrorKind::NotFound)?;
         let synced = self.write(growing, offset, bytes).and_then(|()| growing.file.sync_data());
+        // A healing advances once its log is there.
+        let synced = synced.and_then(|()| match (name.kind, offset) {
+            (FileKind::Log, 0) => self.set_aside_for_a_healing(),
+            _ => Ok(()),
+        });
         if let Err(error) = synced.and_then(|()| directory.map_or(Ok(()), |it| it.sync())) {
             // With no header, no later launch could prove the file its own and remove it.
             if offset == 0 {
@@ -326,6 +357,8 @@ impl Directory {
             Err(it) if matches!(it.kind(), ErrorKind::PermissionDenied | ErrorKind::NotFound) => {
                 Ok(())
             }
+            // It only saves room, and a close has yet to look for damage.
+            Err(it) if lacks_a_descriptor(&it) => Ok(()),
             shortened => shortened,
         }
     }
@@ -346,7 +379,10 @@ impl Directory {
                 let spare = disk.f_bavail.saturating_mul(disk.f_frsize) / SPARE_SHARE;
                 if removed.size() > spare { removed.free(u64::MAX) } else { Ok(()) }
             }
-            Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+            // A boot passes over a directory that has taken the name.
+            Err(it) if !matches!(it.kind(), ErrorKind::NotFound | ErrorKind::IsADirectory) => {
+                Err(it)
+            }
             _ => Ok(()),
         }
     }

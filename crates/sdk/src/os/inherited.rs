@@ -18,6 +18,7 @@
 use super::maker::fixed_length;
 use super::padding::extents;
 use crate::Fingerprint;
+use crate::disk::lacks_a_descriptor;
 use crate::format::bare_name::strip_tagged_suffix;
 use std::fs::File;
 use std::io::{self, ErrorKind};
@@ -284,5 +285,9 @@ fn check_same(at_boot: Fingerprint, now: Fingerprint) -> io::Result<()> {
 }
 
 pub(super) fn about(file: impl std::fmt::Display) -> impl Fn(io::Error) -> io::Error {
-    move |error| io::Error::new(error.kind(), format!("{file}: {error}"))
+    move |error| match lacks_a_descriptor(&error) {
+        // It has no kind of its own to be known by, and is not about the file.
+        true => error,
+        false => io::Error::new(error.kind(), format!("{file}: {error}")),
+    }
 }

@@ -3,6 +3,7 @@
 mod damage_report;
 mod dir_disk;
 mod directory;
+mod former;
 mod held;
 mod host_log;
 mod inherited;

@@ -3,6 +3,7 @@
 //! A write to a deleted file syncs like any other, so without this a volume would go on acking
 //! writes that no boot can ever show. Each check fails with `NotFound` if it finds damage.
 
+use super::former::{FormerFile, whole_header_of};
 use super::inherited::STORE;
 use super::synced::{SyncedBytes, starts_with};
 use crate::{BootFiles, FileKind, FileName, Fingerprint};
@@ -27,6 +28,7 @@ struct HeldFile {
     id: FileId,
     file: Arc<File>,
     synced: SyncedBytes,
+    header: Option<blake3::Hash>,
 }
 
 /// The reading of a whole file, which must hold up no append.
@@ -105,8 +107,13 @@ impl NeededFiles {
         self.files.iter().find(|needed| needed.name == name)?.held.as_ref().map(|it| it.id)
     }
 
-    pub fn forget(&mut self, names: &[FileName]) {
-        self.files.retain(|needed| !names.contains(&needed.name));
+    /// Closes those that are `unneeded`, and checks them no more.
+    pub fn give_up(&mut self, dir: &Dir, unneeded: impl Fn(&FileName) -> bool) -> Vec<FormerFile> {
+        let former = |Needed { name, text, held, .. }| {
+            let HeldFile { id, header, file: _open, .. } = held?;
+            Some(FormerFile { name, id: dir.check_holds(&text, id, 0).ok().map(|()| id), header })
+        };
+        self.files.extract_if(.., |it| unneeded(&it.name)).filter_map(former).collect()
     }
 
     /// Looks at each file's place, last bytes and change time.
@@ -153,7 +160,8 @@ impl Needed {
 
 impl HeldFile {
     fn new(file: Arc<File>, content: Fingerprint) -> io::Result<Self> {
-        Ok(Self { id: FileId::of(&file)?, synced: SyncedBytes::new(&file, content)?, file })
+        let (id, header) = (FileId::of(&file)?, whole_header_of(&file));
+        Ok(Self { id, synced: SyncedBytes::new(&file, content)?, header, file })
     }
 }
 

@@ -178,6 +178,27 @@ fn a_close_outwaits_its_timeout_for_room_to_heal() {
 }
 
 #[test]
+fn a_close_that_heals_times_out_for_the_mesh_and_not_for_a_slow_disk() {
+    for answers in 0..2 {
+        let (mut rig, owner) = bereft();
+        let close = rig.instance(owner).close().unwrap();
+        answer(&mut rig, owner, is_a_check, Ok(DiskReply::Damaged));
+        let wait = |rig: &mut Rig, for_the_disk: bool| {
+            for _ in 0..1000 {
+                while rig.step_where(|event| event.is_disk() != for_the_disk) {}
+                rig.instance(owner).tick();
+            }
+            rig.instance(owner).outcome(&close)
+        };
+        // The mesh is asked who the owner is, and later for the advance.
+        (0..answers).for_each(|_| assert_eq!(wait(&mut rig, true), None));
+        assert_eq!(wait(&mut rig, false), Some(Err(Error::Unavailable(Stall::Unhealed))));
+        finish_healing(&mut rig, owner);
+        assert_eq!(after_a_power_cut(&mut rig), Ok(content(&[("a", "1")])));
+    }
+}
+
+#[test]
 fn a_volume_with_no_room_to_heal_can_be_destroyed() {
     for ticks in 0..8 {
         let (mut rig, owner) = bereft();
@@ -203,6 +224,15 @@ fn a_write_before_a_destroy_is_acked_only_once_the_damaged_files_are_gone() {
     rig.wait(owner, write).unwrap();
     assert!(!rig.files(0).0.contains_key(&damaged));
     rig.wait(owner, destroy).unwrap();
+}
+
+#[test]
+fn a_healing_waits_for_the_right_to_make_files() {
+    let (mut rig, owner) = bereft();
+    find_damage(&mut rig, owner);
+    answer(&mut rig, owner, is_an_append, Err(ErrorKind::PermissionDenied.into()));
+    finish_healing(&mut rig, owner);
+    assert_eq!(after_a_power_cut(&mut rig), Ok(content(&[("a", "1")])));
 }
 
 #[test]

@@ -3,7 +3,8 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, symlink};
+use std::os::unix::net::UnixListener;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
@@ -14,8 +15,8 @@ use tallyguard_sdk::enclave::{Dir, Enclave};
 use tallyguard_sdk::protocol::Digest;
 use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
 use tallyguard_sdk::{
-    BootFiles, Code, Completion, Directory, Disk, DiskOp, DiskReply, Ends, FileKind, FileName,
-    Fingerprint, HostSettings, Link, Options, Standby, TcpLink,
+    BootFiles, Code, Completion, Directory, Disk, DiskOp, DiskReply, Ends, Error, FileKind,
+    FileName, Fingerprint, HostSettings, Link, Options, Stall, Standby, TcpLink,
 };
 
 /// Answers `quota` envelopes on each connection, and then sends half of an envelope and hangs up.
@@ -177,7 +178,7 @@ const MISHAPS: [Mishap; 3] = [
 ];
 
 /// And to its files.
-const DAMAGES: [Mishap; 9] = [
+const DAMAGES: [Mishap; 12] = [
     |dir, _| fs::remove_file(&files(dir)[0]).unwrap(),
     |dir, _| fs::remove_file(&files(dir)[1]).unwrap(),
     |dir, _| files(dir).iter().for_each(|file| fs::remove_file(file).unwrap()),
@@ -190,6 +191,11 @@ const DAMAGES: [Mishap; 9] = [
     |_, old| fs::write(&old[0].0, vec![0; old[0].1.len()]).unwrap(),
     |dir, _| damage_the_middle(&files(dir)[0]),
     |dir, _| damage_the_middle(&files(dir)[1]),
+    |_, old| fs::remove_file(&old[1].0).and_then(|()| symlink("nowhere", &old[1].0)).unwrap(),
+    |_, old| fs::remove_file(&old[1].0).and_then(|()| fs::create_dir(&old[1].0)).unwrap(),
+    |_, old| {
+        fs::remove_file(&old[1].0).and_then(|()| UnixListener::bind(&old[1].0).map(drop)).unwrap()
+    },
 ];
 
 fn damage_the_middle(path: &Path) {
@@ -247,11 +253,65 @@ fn an_owner_heals_its_files_before_it_acks_a_write_or_closes() {
         let (volume, old) = with_two_logs(&mesh, &dir);
         damage(&dir, &old);
         if closes { volume.close() } else { volume.put("b", "4").map(drop) }.unwrap();
-        assert!(old.iter().all(|(damaged, _)| !damaged.exists()));
+        assert!(old.iter().all(|(damaged, _)| !damaged.exists() || damaged.is_dir()));
         let next = Volume::open_in(enclave(&mesh, agent(&mesh, usize::MAX), &dir)).unwrap();
         assert_eq!(next.get("a").unwrap().unwrap(), b"3");
         assert_eq!(next.get("b").unwrap().is_none(), closes);
     }
+}
+
+#[test]
+fn a_crash_just_after_a_healings_advance_leaves_no_file_that_stops_a_boot() {
+    let damages: [fn(&Path); 2] = [
+        |path| {
+            fs::File::options().write(true).open(path).unwrap().write_all_at(b"salt", 20).unwrap()
+        },
+        |path| {
+            let (copy, mut bytes) = (path.with_extension("copy"), fs::read(path).unwrap());
+            bytes[20] ^= 1;
+            fs::write(&copy, bytes).and_then(|()| fs::rename(copy, path)).unwrap();
+        },
+    ];
+    for damage in damages {
+        let (mesh, dir) = (MemoryMesh::new(0), tempfile::tempdir().unwrap());
+        let (submit, jobs) = channel::<(DiskOp, Completion)>();
+        let directory = Directory::new(Dir::at(dir.path()).unwrap());
+        let until_a_removal = std::thread::spawn(move || {
+            let jobs = jobs.iter().take_while(|(op, _)| !matches!(op, DiskOp::Remove(_)));
+            jobs.for_each(|(op, done)| done.finish(directory.perform(op)));
+        });
+        let (disk, options) = (WatchedDisk(submit), Options::default());
+        let opening = tallyguard_sdk::Volume::open(mesh.launch("v"), disk, mesh.link(), options);
+        let volume = pollster::block_on(opening).unwrap();
+        volume.put("a", "1").wait().unwrap();
+        damage(&files(dir.path())[0]);
+        let unanswered = volume.put("b", "2");
+        until_a_removal.join().unwrap();
+        drop((unanswered, volume));
+        let next = Volume::open_in(enclave(&mesh, agent(&mesh, usize::MAX), dir.path())).unwrap();
+        assert_eq!(next.scan("").unwrap().len(), 2);
+    }
+}
+
+#[test]
+fn a_healing_outlives_the_close_that_timed_out_for_the_mesh() {
+    let (mesh, dir) = (MemoryMesh::new(0), tempfile::tempdir().unwrap());
+    let agent = agent(&mesh, usize::MAX);
+    let settings = serde_json::to_vec(&HostSettings { agent, timeout_s: Some(3.0) }).unwrap();
+    let volume =
+        Volume::open_in(Enclave { settings, ..enclave(&mesh, agent, dir.path()) }).unwrap();
+    volume.put("a", "1").unwrap();
+    fs::remove_file(&files(dir.path())[0]).unwrap();
+    let (outage, began) = (mesh.cell(), Instant::now());
+    let head = outage.volumes.clone();
+    assert_eq!(volume.close(), Err(Error::Unavailable(Stall::Unhealed)));
+    drop(outage);
+    while mesh.cell().volumes == head {
+        assert!(began.elapsed() < Duration::from_secs(120), "it does not heal");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    let next = Volume::open_in(enclave(&mesh, agent, dir.path())).unwrap();
+    assert_eq!(next.get("a").unwrap().unwrap(), b"1");
 }
 
 #[test]

@@ -99,6 +99,10 @@ impl Process {
         found.unwrap_or_else(|| panic!("it never said {words:?}"))
     }
 
+    pub fn end_input(&mut self) {
+        self.child.stdin.take();
+    }
+
     #[track_caller]
     pub fn expect_ready(mut self) -> Self {
         let line = std::iter::from_fn(|| self.read_line()).find(|it| !it.starts_with("waiting:"));
@@ -108,7 +112,7 @@ impl Process {
 
     /// Closes its input and waits. The exit code is None after a signal.
     pub fn finish(&mut self) -> Option<i32> {
-        self.child.stdin.take();
+        self.end_input();
         eventually("the process exits", || self.child.try_wait().unwrap()).code()
     }
 }
