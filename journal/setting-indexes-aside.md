@@ -45,6 +45,29 @@ A rebuild is one transaction. In place it needs no spare room, but may overwrite
 So a table of 100 MiB with a wrong index of 80 MiB, which 0.6 mended, now needs `DROP INDEX` and `CREATE INDEX` by hand. So does a large one under `auto_vacuum = FULL`, which moves the new tree into the hole.
 On real processes, an index of 72,000 entries of 900 bytes was set aside in that mode, and rebuilt with `auto_vacuum` off or incremental, and with pages of 1 KiB.
 
+## A full disk
+
+A write that fills the host's disk ends the instance, and a rebuild is a write that the program has not asked for ([Z30](bugs/Z30-a-query-on-a-full-disk-ended-the-instance.md)).
+
+| Option | Why not |
+|---|---|
+| Rebuild only when a write needs the index | A program that only reads would scan for ever, and a write inside a transaction comes too late. |
+| Let a failed append be taken back | The state in memory and the counters have already moved on. That is a new protocol. |
+| Reserve the room with `fallocate` | It would see quotas, but the log could not use the reserved blocks, and meanwhile others would lack them. |
+| Estimate the new index from the old | The new one can be any size. |
+| **Ask the disk once, and count what the rebuild writes** | Chosen |
+
+Any write may start a checkpoint, so the rebuild may write half of what is free beyond one copy of the data. The write that would pass that is refused before the volume
+takes it, and the index stays set aside. A host that lies about its room can only stop the program, which it always can.
+
+## FTS tables
+
+An FTS table has no `WHERE` to mark ([Z31](bugs/Z31-an-fts-table-answered-from-its-old-words.md)). It is in the same list of what is unchecked, and FTS asks that list where it looks a word up:
+one place in FTS5 and two in FTS3. Denying reads of its shadow tables would have needed no patch, but FTS5 reads them for a plain scan too. Writes are refused as they are compiled. With external
+content, a table is rebuilt only if it is sound by the other digits, so one write would hide that it is wrong.
+
+A search is refused as it runs, since `fts5vocab` finds its table only then. So a write that reads an FTS table gets a statement journal, and a query that is repeated after a rebuild first drops its rows.
+
 ## What 0.5 and 0.6 stored
 
 A stamp that says "mended" may hide duplicates, so it now counts as unchecked, and rebuilds have a new flag. We first meant to distrust every older stamp. That would have called the program's functions on every
@@ -52,7 +75,8 @@ database of 0.6 at its first statement, and set sound indexes aside on connectio
 
 ## Wrong guesses
 
-- We took `io` for a refusal, like `too_large`. It ends the instance, so on a full disk the first query of each launch dies in its rebuild, as it did in 0.6. `serialize` and `DROP INDEX` therefore start no check.
+- We took `io` for a refusal, like `too_large`. It ends the instance, so on a full disk the first query of each launch died in its rebuild, as it did in 0.6. `serialize` and `DROP INDEX` therefore start no check.
+- We left FTS tables out. With no room for its rebuild, one went on answering from its old words.
 - We thought X593 was only our own use of `format()`. FTS5 calls `count()` by name too.
 - An index's name first stayed set aside until its transaction ended, so a migration could not drop it, create it again and write.
 
@@ -63,4 +87,4 @@ and asks for the old file byte for byte. The tests of avoided indexes became `cr
 
 ## Limits
 
-An FTS table is not set aside. If there is no room to rebuild its words, it answers as a plain SQLite would, and the next launch tries again.
+A quota that `fstatvfs` does not show, or another writer on the same disk, can still end the instance in a rebuild. An FTS table whose content table is gone keeps its words, as a contentless one does.

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 /// Changes to SQLite's source: a text, how often it occurs, and what takes its place.
-const CHANGES: [(&str, usize, &str); 16] = [
+const CHANGES: [(&str, usize, &str); 21] = [
     // A copy of a value forgets its connection, and so how many digits that gives a real number.
     // FTS5 would then delete other words than it had inserted, in a database that keeps 15 digits.
     (
@@ -38,6 +38,33 @@ const CHANGES: [(&str, usize, &str); 16] = [
     ),
     // `PRAGMA index_list` describes the file's schema, which has no marks.
     ("           pIdx->pPartIdxWhere!=0);", 1, "           own_condition(pIdx)!=0);"),
+    // An FTS table that is set aside takes no write, and no search in FTS5, FTS3 or `fts4aux`.
+    (
+        "  Table **apVtabLock;\n\n",
+        1,
+        "  Table **apVtabLock;\n  compile_virtual_write(pParse, pTab);\n",
+    ),
+    (
+        "OP_VOpen, iCur, 0, 0, pVTab, P4_VTAB);",
+        1,
+        "OP_VOpen, iCur, 0, 0, pVTab, P4_VTAB); compile_virtual_read(pParse, pTab);",
+    ),
+    (
+        "  /* If the QUERY_SCAN flag is set, all other flags must be clear. */",
+        1,
+        "  if( refuses_words(pConfig->db, pConfig->zDb, pConfig->zName) ) return SQLITE_ERROR;",
+    ),
+    (
+        "    rc = fts3EvalStart(pCsr);",
+        1,
+        "    rc = refuses_words(p->db, p->zDb, p->zName) ? SQLITE_ERROR : fts3EvalStart(pCsr);",
+    ),
+    (
+        "  rc = fts3auxConfigureTable(",
+        1,
+        "  if( refuses_words(pFts3->db, pFts3->zDb, pFts3->zName) ) return SQLITE_ERROR;\n  \
+         rc = fts3auxConfigureTable(",
+    ),
     // A free page that is used again gets no journal, so a rollback would leave its rows on it.
     (
         "noContent = !btreeGetHasContent(pBt, *pPgno)",

@@ -2,11 +2,15 @@
 
 import json
 import subprocess
+from collections.abc import Iterator
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
 from typing import Any
 
 import pytest
 from evaluated import Launch, Python
-from harness import Mesh
+from harness import Guest, Mesh
 
 CLASHING = "SELECT count(*) FROM u WHERE upper(v) = 'A'"
 REBUILT = "SELECT count(*) FROM t INDEXED BY i WHERE upper(v) = 'A'"
@@ -73,6 +77,30 @@ def test_an_fts_table_is_rebuilt_whatever_has_become_of_a_function(
     )
     search = "SELECT rowid FROM f(char(34) || (0.1 + 0.2) || char(34))"
     assert python(f"db.execute({search!r}).fetchall()") == [(1,)]
+
+
+@pytest.fixture
+def small_disk(tmp_path: Path) -> Iterator[Path]:
+    mount = 'mount -t tmpfs -o size=24m none "$0" && echo ready && cat'
+    holder = Guest(["unshare", "-Urm", "sh", "-c", mount, tmp_path])
+    if not holder.receive():
+        pytest.skip("`unshare -Urm` cannot mount a tmpfs here")
+    yield Path(f"/proc/{holder.process.pid}/root{tmp_path}")
+    holder.finish()
+
+
+def test_rows_are_read_on_a_full_disk_and_the_index_is_rebuilt_once_it_has_room(
+    launch: Launch, small_disk: Path
+) -> None:
+    python = restored(partial(launch, disk=str(small_disk / "volume")))
+    with suppress(OSError):
+        (small_disk / "filler").write_bytes(bytes(24 << 20))
+    search = REBUILT.replace("INDEXED BY i", "")
+    assert python(f"one({search!r})") == 2
+    write = """db.execute("INSERT INTO t VALUES ('a')")"""
+    assert "host's disk" in python.failure(write)["message"]
+    (small_disk / "filler").unlink()
+    assert python("db.rollback()", write, f"one({REBUILT!r})") == 3
 
 
 def test_the_sample_does_the_same(launch: Launch, mesh: Mesh, volume: str) -> None:

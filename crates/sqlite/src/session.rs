@@ -112,8 +112,13 @@ impl SqlSession {
             StatementKind::Empty => Ok(()),
             _ => {
                 self.needs_no_index = *kind == StatementKind::Other && text::needs_no_index(sql);
+                let earlier_rows = output.values.len();
                 self.step(kind, |session| {
-                    session.with_second_review(|it| it.run(kind, sql, parameters, output))
+                    session.with_second_review(|it| {
+                        // A search of an FTS table may have been refused after some rows.
+                        output.values.truncate(earlier_rows);
+                        it.run(kind, sql, parameters, output)
+                    })
                 })
             }
         }

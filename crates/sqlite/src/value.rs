@@ -78,6 +78,16 @@ impl Values {
         self.ends.push(self.cells.len());
     }
 
+    /// Keeps only the first `rows` rows.
+    pub(crate) fn truncate(&mut self, rows: usize) {
+        self.ends.truncate(rows);
+        for cell in self.cells.drain(self.ends.last().copied().unwrap_or(0)..) {
+            if let PackedValue::Text(start, _) | PackedValue::Blob(start, _) = cell {
+                self.bytes.truncate(start);
+            }
+        }
+    }
+
     /// How many rows there are.
     pub fn len(&self) -> usize {
         self.ends.len()

@@ -45,6 +45,12 @@ pub trait Disk: Send + Sync + 'static {
     /// Takes news of the mesh, which a directory has no use for. The volume's lock is held, so it must
     /// neither block nor finish an operation.
     fn note(&self, _news: News) {}
+
+    /// How many more bytes the disk would take, if it can tell. Work that the program has not asked for
+    /// is put off while they are too few, since a write that fills the disk ends the instance.
+    fn free_bytes(&self) -> Option<u64> {
+        None
+    }
 }
 
 /// Where a [`Link`] delivers. It does not keep the volume alive.

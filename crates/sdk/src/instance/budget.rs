@@ -24,6 +24,12 @@ const PACED_SHARE: f64 = 0.875;
 /// Kept free for the zeros ahead of two logs, the batch that ends a checkpoint, and deletions.
 const MARGIN: usize = (4 << 20) + KEPT_FOR_DELETIONS as usize;
 
+/// Any write may start a checkpoint, and each of its bytes is in both that and the log.
+/// The log's zeros may take as much as is kept for deletions.
+pub(super) fn room_for_writes(free: usize, store: &Store, backlog_bytes: usize) -> usize {
+    free.saturating_sub(backlog_bytes + store.encoded_bytes() + 2 * KEPT_FOR_DELETIONS as usize) / 2
+}
+
 pub(super) struct DiskBudget {
     checkpoint_after: usize,
     /// The last whole checkpoint, and every log since.

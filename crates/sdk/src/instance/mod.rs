@@ -373,6 +373,12 @@ impl Instance {
         Ok(body(&View::new(&self.serving()?.0.store)))
     }
 
+    /// How many bytes may be written if the disk has `free` bytes, and still leave room for a checkpoint.
+    pub(crate) fn room_for_writes(&mut self, free: usize) -> Result<usize, Error> {
+        let owner = self.serving()?.0;
+        Ok(budget::room_for_writes(free, &owner.store, owner.log.backlog_bytes()))
+    }
+
     /// Takes no more calls, and ends once the earlier ones and any checkpoint are done, and its files are sound.
     ///
     /// # Errors

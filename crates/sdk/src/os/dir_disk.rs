@@ -58,4 +58,8 @@ impl Disk for DirDisk {
             done.finish(Err(io::Error::other("no disk thread is running")));
         }
     }
+
+    fn free_bytes(&self) -> Option<u64> {
+        self.files.free_bytes()
+    }
 }

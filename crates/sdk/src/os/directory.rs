@@ -106,6 +106,12 @@ impl Directory {
         Ok(DiskReply::Done)
     }
 
+    /// A file system that does not count its blocks says that it has none at all.
+    pub(super) fn free_bytes(&self) -> Option<u64> {
+        let disk = rustix::fs::fstatvfs(&self.dir).ok().filter(|disk| disk.f_blocks > 0)?;
+        Some(disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
+
     /// A file that is not as it was is damage, as long as the directory is there to heal in.
     fn judge(&self, checked: io::Result<()>) -> DiskResult {
         self.dir.check_in_place()?;

@@ -21,11 +21,11 @@ pub type OnEvent = unsafe extern "C" fn(Data) -> c_int;
 pub type OnAuthorize = unsafe extern "C" fn(Data, c_int, Text, Text, Text, Text) -> c_int;
 pub type OnCompare = unsafe extern "C" fn(Data, c_int, *const u8, c_int, *const u8) -> c_int;
 
-/// Both are given the authorizer's data, and an index's name.
+/// Both are given the authorizer's data, and an index's name. `refuse` is also told if that is an FTS table's.
 #[repr(C)]
 pub struct IndexGuard {
     pub is_set_aside: unsafe extern "C" fn(Data, Text) -> c_int,
-    pub refuse: unsafe extern "C" fn(Data, Text),
+    pub refuse: unsafe extern "C" fn(Data, Text, c_int),
 }
 
 unsafe extern "C" {
@@ -40,6 +40,7 @@ unsafe extern "C" {
     pub fn tgs_schema_version(db: *mut Db) -> c_int;
     pub fn tgs_guard_indexes(db: *mut Db, guard: &'static IndexGuard) -> c_int;
     pub fn tgs_next_computed_index(db: *mut Db, at: *mut Data) -> Text;
+    pub fn tgs_has_name(db: *mut Db, name: Text) -> c_int;
     pub fn tgs_forget_schema(db: *mut Db);
     pub fn tgs_authorize_whole_index(
         db: *mut Db,

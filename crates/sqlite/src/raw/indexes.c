@@ -7,7 +7,7 @@
 
 struct IndexGuard {
   int (*is_set_aside)(void *context, const char *index);
-  void (*refuse)(void *context, const char *index);
+  void (*refuse)(void *context, const char *index, int is_fts);
 };
 
 #define GUARD "index guard"
@@ -67,9 +67,37 @@ HIDDEN void tgs_forget_schema(sqlite3 *db) {
   db->mDbFlags |= has_changed;
 }
 
+HIDDEN int tgs_has_name(sqlite3 *db, const char *name) {
+  return sqlite3FindIndex(db, name, "main") || sqlite3FindTable(db, name, "main");
+}
+
 static void refuse(sqlite3 *db, const char *index) {
   const struct IndexGuard *guard = sqlite3_get_clientdata(db, GUARD);
-  guard->refuse(db->pAuthArg, index);
+  guard->refuse(db->pAuthArg, index, 0);
+}
+
+/* An FTS table has no WHERE to mark. So this is asked where FTS looks a word up, and where a write to
+   a virtual table is compiled. Its rows can be read without either. */
+static int refuses_words(sqlite3 *db, const char *schema, const char *name) {
+  const struct IndexGuard *guard = sqlite3_get_clientdata(db, GUARD);
+  if (!guard || !sqlite3DbIsNamed(db, 0, schema)) return 0;
+  /* fts4aux has the name as the program spelled it. */
+  const Table *table = sqlite3FindTable(db, name, "main");
+  if (table) name = table->zName;
+  if (!guard->is_set_aside(db->pAuthArg, name)) return 0;
+  guard->refuse(db->pAuthArg, name, 1);
+  return 1;
+}
+
+static void compile_virtual_write(Parse *parse, const Table *table) {
+  sqlite3 *db = parse->db;
+  if (table->pSchema != db->aDb[0].pSchema || !refuses_words(db, "main", table->zName)) return;
+  sqlite3ErrorMsg(parse, "table %s is set aside", table->zName);
+}
+
+/* A search is refused as it runs, so a write that makes one needs a journal to be undone whole. */
+static void compile_virtual_read(Parse *parse, const Table *table) {
+  if (sqlite3StrNICmp(table->u.vtab.azArg[0], "fts", 3) == 0) sqlite3MayAbort(parse);
 }
 
 /* Only integrity_check gets past a mark, to report what is wrong with the index. */
@@ -99,6 +127,8 @@ HIDDEN int tgs_authorize_whole_index(
     sqlite3 *db, int action, const char *first, const char *second, const char *schema) {
   const Index *index = NULL;
   if (action == SQLITE_ANALYZE) return marked_index(db, schema, first, 0) ? SQLITE_IGNORE : SQLITE_OK;
+  /* An FTS table is set aside by its own name. */
+  if (action == SQLITE_ALTER_TABLE && refuses_words(db, first, second)) return SQLITE_DENY;
   /* A constraint's index would be renamed with its table, and its name is what sets it aside. */
   if (action == SQLITE_ALTER_TABLE) index = marked_index(db, first, second, 1);
   /* VACUUM would insert each row anew, and a constraint's ON CONFLICT would drop the duplicates. */

@@ -36,11 +36,15 @@ impl Database {
     /// Ends the setting aside of each index that the schema no longer has.
     pub fn forget_dropped_indexes(&self) -> Result<()> {
         self.read_schema()?;
-        let computed = self.computed_indexes();
         if let IndexesAside::Only(indexes) = &mut *self.context().set_aside.borrow_mut() {
-            indexes.retain(|name, _| computed.contains(name));
+            indexes.retain(|name, _| self.has_name(name));
         }
         Ok(())
+    }
+
+    /// Whether the schema has such an index, table or view, as it was last read.
+    pub fn has_name(&self, name: &CStr) -> bool {
+        unsafe { api::tgs_has_name(self.raw(), name.as_ptr()) != 0 }
     }
 
     /// Brings the schema up to date, and gives its version.
@@ -76,8 +80,8 @@ unsafe extern "C" fn is_set_aside(data: Data, index: Text) -> c_int {
     context.set_aside.borrow().contains(index).into()
 }
 
-unsafe extern "C" fn refuse(data: Data, index: Text) {
+unsafe extern "C" fn refuse(data: Data, index: Text, is_fts: c_int) {
     let (context, index) = unsafe { (&*data.cast::<Context>(), CStr::from_ptr(index)) };
     context.has_met_set_aside.set(true);
-    context.explain(context.set_aside.borrow().refusal(index));
+    context.explain(context.set_aside.borrow().refusal(index, is_fts != 0));
 }

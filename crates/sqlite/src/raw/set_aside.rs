@@ -1,11 +1,12 @@
 //! Which indexes are set aside, and what a statement that needs one is told.
 
+use crate::storage::REBUILD_ON_DISK;
 use crate::{Error, SqlErrorKind, code};
 use std::collections::BTreeMap;
 use std::ffi::{CStr, CString};
 use tallyguard_sdk::Error::TooLarge;
 
-/// The computed indexes that a connection's statements cannot reach.
+/// The computed indexes and FTS tables that a connection's statements cannot reach.
 #[derive(Clone, Default, PartialEq)]
 pub enum IndexesAside {
     #[default]
@@ -26,8 +27,15 @@ impl IndexesAside {
         }
     }
 
+    pub fn without(mut self, index: &CStr) -> Self {
+        if let Self::Only(indexes) = &mut self {
+            indexes.remove(index);
+        }
+        self
+    }
+
     /// It is never a constraint's error, which a program would take for a verdict on its own row.
-    pub fn refusal(&self, index: &CStr) -> Error {
+    pub fn refusal(&self, index: &CStr, is_fts: bool) -> Error {
         let cause = match self {
             Self::All => None,
             Self::Only(indexes) => indexes.get(index).cloned().flatten(),
@@ -35,6 +43,7 @@ impl IndexesAside {
         if let Some(Error::Volume(TooLarge { what, found, limit })) = cause {
             let what = match what {
                 "transaction" => "transaction that rebuilds this table's index from another SQLite",
+                REBUILD_ON_DISK => what,
                 _ => "volume, once this table's index from another SQLite is rebuilt,",
             };
             return TooLarge { what, found, limit }.into();
@@ -43,10 +52,20 @@ impl IndexesAside {
         let code = code.filter(|it| matches!(*it, code::BUSY | code::FULL)).unwrap_or(code::ERROR);
         let cause = cause.map_or("it has not been checked".into(), |it| it.to_string());
         let index = index.to_string_lossy();
+        let (subject, advice) = match is_fts {
+            true => (
+                "the index of FTS table",
+                "the table can be read, but not searched or changed; copy the rows to a new table",
+            ),
+            false => (
+                "index",
+                "its table can only be read; drop the index, or copy the rows to a new table",
+            ),
+        };
         SqlErrorKind::Sqlite(code).because(format!(
-        "index {index} comes from another SQLite and could not be rebuilt ({cause}), so its table \
-             can only be read; drop the index, or copy the rows to a new table, or remove the cause and \
-             run REINDEX outside a transaction"
-    ))
+            "{subject} {index} comes from another SQLite and could not be rebuilt ({cause}), so \
+             {advice}, or remove the cause and {} outside a transaction",
+            if is_fts { "search it" } else { "run REINDEX" }
+        ))
     }
 }

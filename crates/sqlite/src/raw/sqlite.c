@@ -31,10 +31,14 @@ struct sqlite3;
 struct Expr;
 struct Index;
 struct Parse;
+struct Table;
 static int mark_indexes(struct sqlite3 *db, int result);
 static int is_mark(const struct Expr *it);
 static int compile_mark(struct Parse *parse, struct Expr *mark, int target);
 static struct Expr *own_condition(const struct Index *index);
+static int refuses_words(struct sqlite3 *db, const char *schema, const char *name);
+static void compile_virtual_write(struct Parse *parse, const struct Table *table);
+static void compile_virtual_read(struct Parse *parse, const struct Table *table);
 
 /* It leaves out the statements that a virtual table runs within the program's, as for an UPDATE. */
 #define COUNT_DELETED(db, schema, rows) \

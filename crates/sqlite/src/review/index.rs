@@ -1,10 +1,9 @@
 //! Compares one computed index with its table, and rebuilds it in one transaction if they differ.
 
-use super::{is_lasting, true_outcome, under_lock, with_progress};
+use super::{fails_the_statement, is_lasting, true_outcome, under_lock, with_progress};
 use crate::raw::{Database, IndexJob, RawStatement};
-use crate::{Error, Result, SqlErrorKind, ValueRef, Values, code};
+use crate::{Error, Result, SqlErrorKind, ValueRef, Values};
 use std::ffi::CStr;
-use tallyguard_sdk::Code;
 
 /// Why the index must stay set aside, if it must. An error is for the program's statement to fail with.
 pub fn failure_to_check(db: &Database, name: &CStr) -> Result<Option<Error>> {
@@ -12,8 +11,7 @@ pub fn failure_to_check(db: &Database, name: &CStr) -> Result<Option<Error>> {
     let is_the_statements = match error.sql_kind() {
         // A function may fail by chance, as at a signal, and the program must hear of that.
         Some(SqlErrorKind::Callback) => differs(db, name).is_ok(),
-        Some(_) => matches!(error.primary_code(), Some(code::INTERRUPT | code::NOMEM)),
-        None => error.code() != Code::TooLarge,
+        _ => fails_the_statement(&error),
     };
     if is_the_statements { Err(error) } else { Ok(Some(error)) }
 }
@@ -27,13 +25,13 @@ fn check(db: &Database, name: &CStr) -> Result<()> {
     // A connection without the program's stand-in may have rebuilt it by the built-in function.
     let is_due = || {
         with_progress(db, |stamp, progress| {
-            progress.unchecked.as_ref().is_some_and(|it| it.contains(name))
+            progress.is_unchecked(name)
                 || has_stand_in && stamp.is_rebuilt && !progress.checked_by_stand_in.contains(name)
         })
     };
     let note_checked = || {
         with_progress(db, |_, progress| {
-            progress.unchecked.iter_mut().for_each(|it| _ = it.remove(name));
+            progress.note_checked(name);
             progress.checked_by_stand_in.extend(has_stand_in.then(|| name.to_owned()));
         })
     };

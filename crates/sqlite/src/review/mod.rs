@@ -1,9 +1,10 @@
 //! Before a connection's statements, checks the indexes that another SQLite has computed.
 //!
 //! An index on an expression or a virtual column, or with a `WHERE`, holds what its writer made of
-//! each row, and versions differ. So each is [set aside](IndexesAside) until some connection has found it
-//! sound or rebuilt it. No statement can read it, change it or outdate it meanwhile. That is why a
-//! verdict from any snapshot still holds, and why a connection may safely learn of one late.
+//! each row, and versions differ. The same goes for the words of an FTS table. So each is
+//! [set aside](IndexesAside) until some connection has found it sound or rebuilt it. No statement can
+//! read it, change it or outdate it meanwhile. That is why a verdict from any snapshot still holds,
+//! and why a connection may safely learn of one late.
 
 mod index;
 mod words;
@@ -13,7 +14,8 @@ use crate::storage::{ReviewProgress, WriterStamp};
 use crate::{Error, Result, code};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::CString;
-use std::sync::atomic::Ordering::SeqCst;
+use tallyguard_sdk::Code;
+use words::WordIndex;
 
 /// Where one connection is with the check.
 #[derive(Default)]
@@ -56,7 +58,10 @@ impl IndexReview {
         let stamp = hold.borrow_mut().accept_generation()?;
         db.set_float_digits(if stamp.has_short_floats { 15 } else { 17 });
         let is_due = !stamp.is_checked || stamp.is_rebuilt;
-        if is_due && !needs_no_index {
+        if !is_due {
+            // Another connection has dealt with them.
+            self.failures.clear();
+        } else if !needs_no_index {
             match db.unseen(|| true_outcome(db, self.check_all(db))) {
                 // The schema cannot be read. The statement meets that as it would on a plain file.
                 Err(error) if is_lasting(&error) => {}
@@ -89,21 +94,27 @@ impl IndexReview {
         if self.basis == Some(basis()?) {
             return Ok(());
         }
+        let word_indexes = WordIndex::all(db)?;
         let computed = db.computed_indexes();
+        let all = computed.iter().chain(word_indexes.iter().map(|it| &it.name));
+        let all = BTreeSet::from_iter(all.cloned());
         with_progress(db, |stamp, progress| {
-            let unchecked = progress.unchecked.get_or_insert_with(|| computed.clone());
-            unchecked.retain(|name| !stamp.is_checked && computed.contains(name));
+            let unchecked = progress.unchecked.get_or_insert_with(|| all.clone());
+            unchecked.retain(|name| !stamp.is_checked && all.contains(name));
         })?;
         self.failures.clear();
         for name in computed {
             let failure = index::failure_to_check(db, &name)?;
             self.failures.extend(failure.map(|error| (name, error)));
         }
-        if with_progress(db, |stamp, it| !stamp.is_checked && it.has_sound_words.is_none())? {
-            // An FTS table may take its rows from a view, which can use any index.
-            db.set_aside(self.conclude(db)?.0);
-            let are_sound = words::check_all(db)?;
-            with_progress(db, |_, progress| progress.has_sound_words = Some(are_sound))?;
+        for words in word_indexes {
+            if !with_progress(db, |_, progress| progress.is_unchecked(&words.name))? {
+                continue;
+            }
+            // An FTS table may take its rows from a view, which can use any other index.
+            db.set_aside(self.conclude(db)?.0.without(&words.name));
+            let failure = words.failure_to_check(db)?;
+            self.failures.extend(failure.map(|error| (words.name, error)));
         }
         self.basis = Some(basis()?);
         Ok(())
@@ -117,8 +128,7 @@ impl IndexReview {
                 _ if stamp.is_checked => {}
                 None => return (IndexesAside::All, *stamp),
                 Some(unchecked) => {
-                    stamp.is_checked =
-                        unchecked.is_empty() && progress.has_sound_words == Some(true);
+                    stamp.is_checked = unchecked.is_empty();
                     indexes.extend(unchecked.iter().map(|name| (name.clone(), None)));
                 }
             }
@@ -144,9 +154,9 @@ fn under_lock<T>(db: &Database, rebuild: impl FnOnce() -> Result<T>) -> Result<T
     hold.borrow_mut().start_statement()?;
     hold.borrow_mut().take_write_lock()?;
     hold.borrow_mut().only_deletes = None;
-    provenance.is_rebuilding.store(true, SeqCst);
-    let outcome = true_outcome(db, rebuild());
-    provenance.is_rebuilding.store(false, SeqCst);
+    let room = hold.borrow().room_on_disk().map_err(Error::from);
+    let outcome =
+        room.and_then(|room| provenance.while_rebuilding(room, || true_outcome(db, rebuild())));
     hold.borrow_mut().release();
     outcome
 }
@@ -158,6 +168,14 @@ fn true_outcome<T>(db: &Database, outcome: Result<T>) -> Result<T> {
     db.roll_back();
     let _of_the_rollback = (context.take_failure(), context.take_reason());
     failure.or(reason).map_or(outcome, Err)
+}
+
+/// Whether the program's statement must fail with an error of a check, which says nothing of the index.
+fn fails_the_statement(error: &Error) -> bool {
+    match error.sql_kind() {
+        Some(_) => matches!(error.primary_code(), Some(code::INTERRUPT | code::NOMEM)),
+        None => error.code() != Code::TooLarge,
+    }
 }
 
 /// Whether it is an error of the schema's or the data's, which a later try would meet again.

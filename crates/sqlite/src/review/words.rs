@@ -1,56 +1,58 @@
 //! FTS indexes the text of a real number, and a SQLite with other digits makes other words of that.
 
-use super::{is_lasting, true_outcome, under_lock};
+use super::{fails_the_statement, is_lasting, true_outcome, under_lock, with_progress};
 use crate::raw::{Database, RawStatement, real_to_text};
-use crate::text::Tokens;
-use crate::{Result, SqlErrorKind, ValueRef, Values, code};
-use tallyguard_sdk::Code;
+use crate::text::{Tokens, unquoted};
+use crate::{Error, Result, ValueRef, Values, code};
+use std::ffi::{CStr, CString};
 
 const ALL: &str = "SELECT name, sql, name || '_segdir' IN names FROM main.sqlite_schema
     WHERE type = 'table' AND rootpage = 0
         AND (name || '_idx' IN names OR name || '_segdir' IN names)";
 
-/// Rebuilds the tables that need it. Returns false if one is left for a later launch.
-pub fn check_all(db: &Database) -> Result<bool> {
-    let mut are_sound = true;
-    for words in WordIndex::all(db)? {
-        // FTS calls functions by name in its own statements.
-        let rebuild = || db.with_built_in_functions(|| words.rebuild_if_wrong(db));
-        let outcome = true_outcome(db, words.depends_on_digits(db))
-            .and_then(|depends| if depends { under_lock(db, rebuild) } else { Ok(()) });
-        // A table that cannot be rebuilt is left as a plain SQLite would leave it.
-        match outcome {
-            Err(error) if is_lasting(&error) => {}
-            Err(error)
-                if error.code() == Code::TooLarge
-                    || error.sql_kind() == Some(SqlErrorKind::Callback) =>
-            {
-                are_sound = false
-            }
-            outcome => outcome?,
-        }
-    }
-    Ok(are_sound)
-}
-
-struct WordIndex {
-    name: String,
-    /// Its rows may be another table's, of which the program can have indexed whatever it likes.
-    may_be_external: bool,
+pub struct WordIndex {
+    pub name: CString,
+    /// The other table that may have its rows, of which the program can have indexed whatever it likes.
+    content: Option<CString>,
     is_before_fts5: bool,
 }
 
 impl WordIndex {
-    fn all(db: &Database) -> Result<Vec<Self>> {
+    pub fn all(db: &Database) -> Result<Vec<Self>> {
         let names = "WITH names AS (SELECT name FROM main.sqlite_schema)";
         let all = db.query(&format!("{names} {ALL}"), &[])?;
         let read = |row| Self {
-            name: text(&all, row, 0),
-            may_be_external: has_content_option(&text(&all, row, 1)),
+            name: CString::new(text(&all, row, 0)).unwrap_or_default(),
+            content: content_option(&text(&all, row, 1)),
             is_before_fts5: all.get(row, 2) == Some(ValueRef::Integer(1)),
         };
         let is_fts = |row: &usize| text(&all, *row, 1).to_ascii_lowercase().contains("fts");
         Ok((0..all.len()).filter(is_fts).map(read).collect())
+    }
+
+    /// Why the table must stay set aside, if it must. An error is for the program's statement to fail with.
+    pub fn failure_to_check(&self, db: &Database) -> Result<Option<Error>> {
+        match self.check(db) {
+            Err(error) if fails_the_statement(&error) => Err(error),
+            outcome => Ok(outcome.err()),
+        }
+    }
+
+    fn check(&self, db: &Database) -> Result<()> {
+        let may_differ = match true_outcome(db, self.depends_on_digits(db)) {
+            // It is contentless, or its content is gone, so its words are all that it has.
+            Err(error) if is_lasting(&error) && self.lacks_content(db) => false,
+            outcome => outcome?,
+        };
+        if may_differ {
+            // FTS calls functions by name in its own statements.
+            under_lock(db, || db.with_built_in_functions(|| self.rebuild_if_wrong(db)))?;
+        }
+        with_progress(db, |_, progress| progress.note_checked(&self.name))
+    }
+
+    fn lacks_content(&self, db: &Database) -> bool {
+        self.content.as_ref().is_some_and(|table| !db.has_name(table))
     }
 
     fn depends_on_digits(&self, db: &Database) -> Result<bool> {
@@ -64,7 +66,7 @@ impl WordIndex {
     fn rebuild_if_wrong(&self, db: &Database) -> Result<()> {
         let digits = db.float_digits();
         let others = if digits == 15 { 17 } else { 15 };
-        if self.is_sound(db, digits)? || self.may_be_external && !self.is_sound(db, others)? {
+        if self.is_sound(db, digits)? || self.content.is_some() && !self.is_sound(db, others)? {
             return Ok(());
         }
         let table = quoted(&self.name);
@@ -89,13 +91,14 @@ impl WordIndex {
 }
 
 /// FTS5 takes any beginning of an option's name for it.
-fn has_content_option(sql: &str) -> bool {
-    let mut pairs = Tokens(sql).zip(Tokens(sql).skip(1));
-    pairs.any(|(name, next)| next == "=" && "content".starts_with(&name.to_ascii_lowercase()))
+fn content_option(sql: &str) -> Option<CString> {
+    let tokens = Vec::from_iter(Tokens(sql));
+    let is_it = |it: &&[&str]| it[1] == "=" && "content".starts_with(&it[0].to_ascii_lowercase());
+    CString::new(unquoted(tokens.windows(3).find(is_it)?[2])).ok()
 }
 
-fn quoted(name: &str) -> String {
-    format!("\"{}\"", name.replace('"', "\"\""))
+fn quoted(name: &CStr) -> String {
+    format!("\"{}\"", name.to_string_lossy().replace('"', "\"\""))
 }
 
 fn text(rows: &Values, row: usize, column: usize) -> String {

@@ -9,7 +9,6 @@ use crate::patience::Patience;
 use crate::queue::GrantedTurn;
 use std::cell::Cell;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 use tallyguard_sdk::{Error, Pending, Volume};
 
@@ -110,7 +109,7 @@ impl Hold {
         if self.write_lock.is_none() {
             let rebuilt_until = Cell::new(Duration::ZERO);
             let gives_up = |waited| {
-                if self.shared.provenance.is_rebuilding.load(SeqCst) {
+                if self.shared.provenance.is_rebuilding() {
                     rebuilt_until.set(waited);
                     return self.patience.is_interrupted();
                 }
@@ -199,13 +198,17 @@ impl Hold {
             };
         if let Some(sent) = sent {
             // A rebuild changes nothing that the program could be in doubt about.
-            if !shared.provenance.is_rebuilding.load(SeqCst) {
+            if !shared.provenance.is_rebuilding() {
                 *self.sent_bytes.get_or_insert(0) += sent.bytes;
             }
             self.unacked_bytes += sent.bytes;
             (self.last_ack, self.is_confirmed) = (Some(sent.ack), false);
         }
         Ok(())
+    }
+
+    pub fn room_on_disk(&self) -> Result<usize, Error> {
+        self.shared.volume.room_on_disk()
     }
 
     pub fn provenance(&self) -> Arc<Provenance> {

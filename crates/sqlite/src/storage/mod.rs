@@ -15,6 +15,6 @@ mod stored;
 pub use block::BLOCK;
 pub use hold::{Hold, LockRefusal};
 pub use namespace::Namespace;
-pub use provenance::ReviewProgress;
+pub use provenance::{REBUILD_ON_DISK, ReviewProgress};
 pub use scratch::Scratch;
 pub use stamp::WriterStamp;

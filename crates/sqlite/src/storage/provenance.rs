@@ -3,9 +3,10 @@
 use super::stamp::WriterStamp;
 use crate::mutex::lock;
 use std::collections::BTreeSet;
-use std::ffi::CString;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::ffi::{CStr, CString};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Mutex, MutexGuard};
+use tallyguard_sdk::Error;
 
 #[derive(Default)]
 pub struct Provenance {
@@ -13,8 +14,17 @@ pub struct Provenance {
     /// How often the database has been replaced by one that needs another look. It changes only
     /// while `known` is locked, and before the commit that replaces it.
     generation: AtomicU64,
-    /// The holder of the write lock rebuilds an index, so no wait for that lock times out.
-    pub is_rebuilding: AtomicBool,
+    /// While the holder of the write lock rebuilds an index.
+    rebuild: Mutex<Option<RebuildRoom>>,
+}
+
+/// What an error calls a rebuild for which the host's disk has no room.
+pub const REBUILD_ON_DISK: &str = "write to the host's disk that rebuilds another SQLite's index";
+
+/// How many bytes a rebuild has written, and how many the disk had room for as it began.
+struct RebuildRoom {
+    used: usize,
+    limit: usize,
 }
 
 #[derive(Default)]
@@ -27,18 +37,48 @@ pub struct Known {
 /// What this launch has done to one generation of the database.
 #[derive(Default, Clone)]
 pub struct ReviewProgress {
-    /// The computed indexes that are still to be checked, once they are listed. It only shrinks.
+    /// The computed indexes and FTS tables that are still to be checked, once they are listed. It only shrinks.
     pub unchecked: Option<BTreeSet<CString>>,
     /// Those that hold what the program's stand-in for a built-in function computes.
     pub checked_by_stand_in: BTreeSet<CString>,
-    /// Whether the FTS tables are all sound, once they have been looked at.
-    pub has_sound_words: Option<bool>,
+}
+
+impl ReviewProgress {
+    pub fn is_unchecked(&self, index: &CStr) -> bool {
+        self.unchecked.as_ref().is_some_and(|it| it.contains(index))
+    }
+
+    pub fn note_checked(&mut self, index: &CStr) {
+        self.unchecked.iter_mut().for_each(|it| _ = it.remove(index));
+    }
 }
 
 impl Provenance {
     /// Where both are needed, the volume is locked inside this.
     pub fn known(&self) -> MutexGuard<'_, Known> {
         lock(&self.known)
+    }
+
+    /// No wait for the write lock times out meanwhile.
+    pub fn is_rebuilding(&self) -> bool {
+        lock(&self.rebuild).is_some()
+    }
+
+    /// For the holder of the write lock, whose `rebuild` may write `limit` bytes.
+    pub fn while_rebuilding<T>(&self, limit: usize, rebuild: impl FnOnce() -> T) -> T {
+        *lock(&self.rebuild) = Some(RebuildRoom { used: 0, limit });
+        let outcome = rebuild();
+        *lock(&self.rebuild) = None;
+        outcome
+    }
+
+    /// Refuses a rebuild's write that might fill the disk. That would end the instance, though the
+    /// program may only have asked to read.
+    pub fn admit_write(&self, bytes: usize) -> Result<(), Error> {
+        let Some(RebuildRoom { used, limit }) = &mut *lock(&self.rebuild) else { return Ok(()) };
+        *used += bytes;
+        let refusal = || Error::TooLarge { what: REBUILD_ON_DISK, found: *used, limit: *limit };
+        if *used > *limit { Err(refusal()) } else { Ok(()) }
     }
 
     pub fn generation(&self) -> u64 {

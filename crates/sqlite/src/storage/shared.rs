@@ -4,7 +4,7 @@
 //! it is about to replace, so readers never hold up a writer.
 
 use super::block::{BLOCK, PlainBlock, blocks_in};
-use super::draft::BlockMap;
+use super::draft::{BlockMap, bytes_of};
 use super::provenance::{Known, Provenance};
 use super::stamp::WriterStamp;
 use super::stored::{DatabaseKeys, Header};
@@ -15,6 +15,9 @@ use std::sync::{Arc, Mutex};
 use tallyguard_sdk::{Error, Pending, Transaction, View, Volume};
 
 pub type Ack = Pending<()>;
+
+/// Its key, and its share of the sealing.
+const MOST_BYTES_BESIDE_A_BLOCK: usize = 512;
 
 pub struct SharedDatabase {
     pub volume: Volume,
@@ -130,6 +133,11 @@ impl Snapshot {
         commits: bool,
         is_deletion: bool,
     ) -> Result<Ack, Error> {
+        // A rollback must be able to remove what was sent ahead.
+        if commits || !is_deletion {
+            let bytes = bytes_of(blocks.values()) + blocks.len() * MOST_BYTES_BESIDE_A_BLOCK;
+            self.shared.provenance.admit_write(bytes)?;
+        }
         let ack = self.shared.volume.transact_reserved(|tx| {
             let mut versions = lock(&self.shared.versions);
             // If the volume refuses the write after this, other snapshots merely seem outdated.

@@ -13,7 +13,7 @@ pub fn through_plain(image: &[u8], work: impl FnOnce(&rusqlite::Connection)) -> 
     std::fs::read(&file).unwrap()
 }
 
-fn as_written_by(version: u32, mut image: Vec<u8>) -> Vec<u8> {
+pub fn as_written_by(version: u32, mut image: Vec<u8>) -> Vec<u8> {
     image[96..100].copy_from_slice(&version.to_be_bytes());
     image
 }

@@ -204,6 +204,18 @@ fn an_index_on_the_programs_stand_in_for_a_built_in_function_ends_up_as_that_com
     }
 }
 
+/// A documented limit: as in any SQLite, an index needs the same functions on every connection.
+#[test]
+fn a_connection_without_the_stand_in_misses_what_that_has_indexed() {
+    let schema = "CREATE TABLE t (v); CREATE INDEX i ON t (upper(v)); INSERT INTO t VALUES ('é')";
+    let launch = Launch::new();
+    launch.db.restore(&plain_file(|plain| plain.execute_batch(schema).unwrap())).unwrap();
+    let upper = |it: &[ValueRef]| Ok(String::column_result(it[0])?.to_uppercase());
+    launch.db.create_scalar_function("upper", 1, true, upper).unwrap();
+    let find = "SELECT count(*) FROM t WHERE upper(v) = upper('é')";
+    assert_eq!([&launch.db, &launch.connect()].map(|db| one::<i64>(db, find)), [1, 0]);
+}
+
 #[test]
 fn a_sound_index_of_any_shape_is_not_written_and_a_wrong_one_is_rebuilt() {
     let shapes = [

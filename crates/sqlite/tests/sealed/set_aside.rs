@@ -167,6 +167,18 @@ fn it_can_be_dropped_and_made_again_in_one_transaction_and_comes_back_with_a_rol
 }
 
 #[test]
+fn every_connection_writes_again_once_another_has_repaired_the_only_such_index() {
+    let drop_other = |plain: &rusqlite::Connection| plain.execute_batch("DROP TABLE t").unwrap();
+    let launch = restored(&through_plain(&with_duplicates(UNIQUE[0], ""), drop_other));
+    let other = launch.connect();
+    assert_eq!(one::<i64>(&other, CLASHING), 2);
+    let repair = "DROP INDEX j; DELETE FROM u WHERE w = 1; CREATE UNIQUE INDEX j ON u (c)";
+    launch.db.execute_batch(repair).unwrap();
+    assert_eq!(other.execute("DELETE FROM u WHERE w = 3", []), Ok(1));
+    assert!(is_searched(&other, CLASHING));
+}
+
+#[test]
 fn no_change_of_the_schema_brings_it_back() {
     let more = "CREATE TABLE sound (v, c AS (v + 1) UNIQUE); PRAGMA auto_vacuum = FULL; VACUUM";
     for unique in UNIQUE {
