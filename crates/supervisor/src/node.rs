@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
@@ -145,7 +145,9 @@ impl NodeJob {
         stdin.set_read_timeout(Some(TENDING_PERIOD))?;
         let log = self.open_log()?;
         let stdio = [its_stdin.as_fd(), its_stdout.as_fd(), log.as_fd()];
-        let enclave = self.launch_image(machine, &manifest, &self.data_dir, &settings, stdio)?;
+        // The data path may lead elsewhere by now, and its watch must know what the node has.
+        let dir = PathBuf::from(format!("/proc/self/fd/{}", opened.as_fd().as_raw_fd()));
+        let enclave = self.launch_image(machine, &manifest, &dir, &settings, stdio)?;
         drop(its_stdout);
 
         let mut line = String::new();

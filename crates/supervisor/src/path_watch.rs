@@ -7,8 +7,8 @@
 use crate::data_dir::sync_path;
 use crate::node_input::NodeInput;
 use std::convert::Infallible;
-use std::io;
-use std::path::PathBuf;
+use std::io::{self, ErrorKind};
+use std::path::{Component, Path, PathBuf};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::Duration;
 use tallyguard_control::settings::Instruction;
@@ -51,17 +51,50 @@ impl PathFollower {
     }
 
     fn follow(&mut self) -> io::Result<()> {
-        let found = Dir::at(&self.path);
+        let path = without_dead_ends(&self.path);
+        let found = Dir::at(&path);
         let is_found = |given: &mut Dir| found.as_ref().is_ok_and(|it| it.is_named_as(given));
         if self.given.take_if(|given| !is_found(given)).is_some() && self.heeds_path {
             self.node.send(Instruction::PathLeadsElsewhere)?;
         }
         if self.given.is_none() {
             let dir = found?;
-            sync_path(&self.path)?;
+            sync_path(&path)?;
             self.node.hand_over(Instruction::ChangeDirectory, &dir)?;
             self.given = Some(dir);
         }
         Ok(())
+    }
+}
+
+/// Leaves out each missing directory that the path would only enter and leave. A config's `../data`
+/// passes through the mesh directory, which a running node does not need.
+fn without_dead_ends(path: &Path) -> PathBuf {
+    let is_missing =
+        |path: &Path| path.symlink_metadata().is_err_and(|why| why.kind() == ErrorKind::NotFound);
+    path.components().fold(PathBuf::new(), |mut walked, step| {
+        match step {
+            Component::ParentDir if walked.file_name().is_some() && is_missing(&walked) => {
+                walked.pop();
+            }
+            step => walked.push(step),
+        }
+        walked
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_missing_directory_is_left_out_and_never_a_link() {
+        let scratch = tempfile::tempdir().unwrap();
+        let at = |path| scratch.path().join(path);
+        std::os::unix::fs::symlink("elsewhere/mesh", at("link")).unwrap();
+        assert_eq!(without_dead_ends(&at("missing/too/../../data")), at("data"));
+        for path in [at("link/../data"), at("missing/data"), "../../data".into()] {
+            assert_eq!(without_dead_ends(&path), path);
+        }
     }
 }

@@ -1,46 +1,21 @@
 //! The work on the directory that no ack waits for: its lock, old logs, and how full it is.
 
 use super::room;
+use super::seat_lock::SeatLock;
 use crate::input::{DiskEvent, Input, PathChange};
 use crate::log::{LogFileName, SeatMarker};
 use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;
 use crate::threads::spawn;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tallyguard_control::data_dir;
-use tallyguard_enclave::{Dir, DirLock};
+use tallyguard_enclave::Dir;
 
 const PERIOD: Duration = Duration::from_secs(1);
-/// A predecessor that was just killed may hold the lock for a moment.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
-const RETRY_PAUSE: Duration = Duration::from_millis(5);
-
-/// A recovery node takes a free lock as proof that every launch of the seat has stopped.
-pub struct SeatLock {
-    _held: DirLock,
-    take: fn(&Dir) -> io::Result<DirLock>,
-}
-
-/// Keeps every other node out of `dir`, but for the seat's second launch.
-pub fn lock(dir: &Dir, is_second: bool) -> io::Result<SeatLock> {
-    let started = Instant::now();
-    let take = if is_second { Dir::join_lock } else { Dir::lock_to_share };
-    loop {
-        match take(dir) {
-            Err(why) if why.kind() == ErrorKind::ResourceBusy => {
-                if started.elapsed() > LOCK_TIMEOUT {
-                    return Err(io::Error::other(format!("{why}; give each node its own")));
-                }
-                std::thread::sleep(RETRY_PAUSE)
-            }
-            locked => return Ok(SeatLock { _held: locked?, take }),
-        }
-    }
-}
 
 pub enum Chore {
     /// Deletes the log files that it picks, if they were written on this machine.
@@ -71,6 +46,7 @@ impl Caretaker {
     fn run(mut self, chores: &Receiver<Chore>) {
         loop {
             self.measure();
+            self.lock.release_deserted();
             if self.lacks_room && data_dir::check_writable(&self.dir).is_ok() {
                 self.lacks_room = false;
                 self.core.post(Input::Disk(DiskEvent::Working));
@@ -112,7 +88,7 @@ impl Caretaker {
         let Some((change, handed)) = &self.offered else { return Ok(()) };
         let (change, dir) = (*change, Dir::from_fd(handed.try_clone()?)?);
         if !dir.is(&self.dir) {
-            self.lock._held = (self.lock.take)(&dir)?;
+            self.lock.move_to(&dir)?;
             if data_dir::may_have_log(&self.dir) {
                 self.core.post(Input::Disk(DiskEvent::LeftALog));
             }

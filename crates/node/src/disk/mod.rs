@@ -4,9 +4,10 @@ mod caretaker;
 mod data_path;
 mod host;
 mod room;
+mod seat_lock;
 
-pub use caretaker::lock;
 pub use host::tell_host;
+pub use seat_lock::lock;
 
 use crate::input::{DiskEvent, Input};
 use crate::log::{
@@ -16,8 +17,9 @@ use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;
 use crate::parking::ParkedDir;
 use crate::stopping::OpenLog;
-use caretaker::{Caretaker, Chore, SeatLock};
+use caretaker::{Caretaker, Chore};
 use data_path::DataPath;
+use seat_lock::SeatLock;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
@@ -352,8 +354,8 @@ impl NodeDisk {
             }
             Some(DiskFault::Lost) if self.failure.is_none() => tracing::warn!(
                 %dir,
-                "the data path no longer leads to the node's directory, so the node acks nothing \
-                 until it has followed that path"
+                "the node acks late or not at all, because the data path no longer leads to its \
+                 directory; it goes on by itself once it can follow that path"
             ),
             Some(fault) => tracing::error!(
                 %dir,

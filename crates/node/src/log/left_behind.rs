@@ -63,13 +63,14 @@ impl LeftLog {
 /// A log is nothing without a checkpoint. Later ones stay, since the log may be in `dir` again.
 fn remove_log_before(dir: &Dir, newest: LogFileName) -> io::Result<()> {
     let names = dir.prepare_sync()?;
-    let (older, later): (Vec<_>, Vec<_>) = LogFileName::list(dir)?
-        .into_iter()
-        .filter(|file| file.is_beside(newest) && file.kind == LogFileKind::Checkpoint)
-        .partition(|file| file.number < newest.number);
+    let mut files = LogFileName::list(dir)?;
+    files.retain(|file| file.is_beside(newest));
+    let of_kind = |kind| files.iter().filter(move |file| file.kind == kind);
+    let (older, later): (Vec<_>, Vec<_>) =
+        of_kind(LogFileKind::Checkpoint).partition(|file| file.number < newest.number);
     // Or the member could resume on files that are copied back here.
-    let home =
-        later.is_empty().then_some(LogFileName { kind: LogFileKind::Home, number: 0, ..newest });
+    let home = of_kind(LogFileKind::Home).filter(|_| later.is_empty());
+    // Only listed files, since a read-only disk refuses to remove even one that it lacks.
     for file in older.into_iter().chain(home) {
         dir.remove_if_present(&file.to_string())?;
     }

@@ -1,17 +1,22 @@
 //! Nodes whose data paths lead somewhere that they cannot follow, or to a new name.
 
 use super::disks::{file_in, has_fault};
-use super::{assert_kept, await_logged, load, three_that_stay_down};
+use super::{assert_kept, await_logged, load, pids, three_that_stay_down};
 use crate::node::metric;
-use crate::support::{Local, Program, copy_files, eventually, run};
+use crate::support::{Local, Program, SmallDisk, copy_files, eventually, freeze, run};
+use rustix::fs::{CWD, Mode, mkfifoat};
 use serde_json::json;
-use std::fs::{self, Permissions};
+use std::fs::{self, File, Permissions};
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
+use std::{io, thread};
+use tallyguard_control::settings::StartMode;
 use tallyguard_dev::LocalNode;
 use tallyguard_enclave::Dir;
 use tallyguard_node::log::LogFileKind;
 use tallyguard_protocol::disk::DiskFault;
+use tallyguard_supervisor::node::{NodeJob, Ports};
+use tallyguard_supervisor::supervisor::{FirstLaunch, Policy, Supervisor};
 
 /// Returns the directory's new name.
 fn rename_behind_a_link(node: &LocalNode) -> PathBuf {
@@ -89,6 +94,85 @@ fn nor_does_a_waiting_launch_that_cannot_follow_resume_and_ack_where_it_is() {
     point_at(&dir, &nodes[0]);
     load.progress(20);
     assert_kept(&mesh, &load.stop_unharmed());
+}
+
+#[test]
+fn a_node_acks_again_once_its_path_has_come_back_from_a_read_only_disk() {
+    let (mesh, dir) = with_a_linked_path();
+    let Some(disk) = SmallDisk::read_only(&mesh.scratch("small")) else { return };
+    let node = &mesh.local.nodes()[0];
+    point_at(&disk.path, node);
+    eventually("it cannot write there", || has_fault(node, DiskFault::Failing).then_some(()));
+    point_at(&dir, node);
+    mesh.kv("a", &mesh.scratch("a")).booted().put("key", "value");
+}
+
+#[test]
+fn a_node_comes_back_to_a_directory_that_its_second_launch_never_left() {
+    let mesh = three_that_stay_down();
+    let (node, keeper) = (&mesh.local.nodes()[0], pids(&mesh.status(), "keeper_pid")[0]);
+    let (first, other) = (rename_behind_a_link(node), mesh.scratch("other"));
+    // Or the second launch would learn that it is not needed.
+    freeze(keeper);
+    let charter = Box::new(mesh.local.charters()[0].clone());
+    let job = NodeJob { ports: Ports::Free, ..node.job() };
+    let second = job.launch(|_| Ok(StartMode::Second(charter))).unwrap();
+    freeze(second.enclave.pid());
+
+    fs::create_dir(&other).unwrap();
+    for (from, to) in [(&first, &other), (&other, &first), (&first, &other)] {
+        point_at(to, node);
+        eventually("the log has moved", || {
+            let has_log = |dir| file_in(dir, LogFileKind::Checkpoint).is_some();
+            (has_log(to) && !has_log(from)).then_some(())
+        });
+    }
+    drop(second);
+    eventually("the old directory is free", || Dir::at(&first).unwrap().lock().ok());
+}
+
+#[test]
+fn a_node_logs_where_its_path_leads_though_that_led_elsewhere_during_its_launch() {
+    let mesh = three_that_stay_down();
+    let (node, other, pipe) = (&mesh.local.nodes()[0], mesh.scratch("other"), mesh.scratch("pipe"));
+    let dir = mesh.scratch("dir");
+    node.kill();
+    fs::remove_dir_all(&node.data_dir).unwrap();
+    [&dir, &other].into_iter().for_each(|it| fs::create_dir(it).unwrap());
+    let dir = dir.canonicalize().unwrap();
+    point_at(&dir, node);
+    // A launch opens its data directory, and then waits until this pipe has a reader.
+    mkfifoat(CWD, &pipe, Mode::RWXU).unwrap();
+    let job = NodeJob { log: Some(pipe.clone()), ..node.job() };
+    let charter = Box::new(mesh.local.charters()[0].clone());
+    let launch = thread::spawn(move || job.launch(|_| Ok(StartMode::Join(charter))));
+    eventually("the directory is open", || {
+        let files = fs::read_dir("/proc/self/fd").unwrap().flatten();
+        files.flat_map(|it| fs::read_link(it.path())).find(|it| *it == dir)
+    });
+    point_at(&other, node);
+    thread::spawn(move || io::copy(&mut File::open(pipe)?, &mut io::sink()));
+    let _process = launch.join().unwrap().unwrap();
+    point_at(&dir, node);
+    eventually("its log is there", || file_in(&dir, LogFileKind::Checkpoint));
+}
+
+/// The manual's config has `data_dir = "../data"`, which passes through the mesh directory.
+#[test]
+fn a_node_needs_no_directory_that_its_path_only_enters_and_leaves() {
+    let mesh = three_that_stay_down();
+    let (nodes, detour, dir) = (mesh.local.nodes(), mesh.scratch("detour"), mesh.scratch("data"));
+    nodes[0].kill();
+    fs::create_dir(&detour).unwrap();
+    let job = NodeJob { data_dir: detour.join("../data"), ..nodes[0].job() };
+    let _node = Supervisor::start(job, FirstLaunch::Join, Policy::default()).unwrap();
+    mesh.healthy();
+    nodes[2].kill();
+
+    fs::remove_dir(detour).unwrap();
+    fs::rename(&dir, mesh.scratch("old")).and_then(|()| fs::create_dir(&dir)).unwrap();
+    eventually("it still follows the path", || file_in(&dir, LogFileKind::Checkpoint));
+    mesh.kv("a", &mesh.scratch("a")).booted().put("key", "value");
 }
 
 #[test]

@@ -21,6 +21,16 @@ impl SmallDisk {
         Self::hold(at, "-Urm", &script, "of a full disk: `unshare -Urm` cannot mount a tmpfs here")
     }
 
+    pub fn read_only(at: &Path) -> Option<Self> {
+        let script = r#"mount -t tmpfs -o ro none "$0""#;
+        Self::hold(
+            at,
+            "-Urm",
+            script,
+            "of a read-only disk: `unshare -Urm` cannot mount a tmpfs here",
+        )
+    }
+
     /// An XFS on which direct I/O needs 16 KiB. Its loop device goes with the mount.
     pub fn with_large_sectors(at: &Path) -> Option<Self> {
         let script = r#"truncate -s 512M "$0.image"
