@@ -38,7 +38,8 @@ pub fn claim(dir: &Dir, name: &str) -> io::Result<()> {
     let mut file = dir.create(name)?;
     // The node must read it, whatever the operator's umask. Some file systems have no modes.
     fchmod(&file, Mode::from_raw_mode(0o644)).ok();
-    file.write_all(describe(dir)?.as_bytes())
+    // An empty file would make the directory pass for a copy.
+    file.write_all(describe(dir)?.as_bytes()).inspect_err(|_| _ = dir.remove(name))
 }
 
 /// The name of this file for each member that has a log in `dir`.

@@ -19,6 +19,8 @@ use tallyguard_protocol::token::Credentials;
 
 /// Only a node that writes a `.home` file can store a log of this level.
 const HOME_LEVEL: u8 = 7;
+/// Release 0.6 made this file in a directory that a waiting launch was given in place of another.
+const LIST_OF_0_6: &str = "left-directories";
 
 /// Where a launch looks for a parked member's log.
 pub struct ParkedDir {
@@ -163,7 +165,11 @@ impl ParkedDir {
         Ok(match home::find(&self.dir, &keys.home())? {
             HomeFile::Here => true,
             HomeFile::Elsewhere => false,
-            HomeFile::Missing => log.is_readable_at(HOME_LEVEL - 1) && !self.has_left_a_log,
+            HomeFile::Missing => {
+                log.is_readable_at(HOME_LEVEL - 1)
+                    && !self.has_left_a_log
+                    && self.dir.open_if_regular(LIST_OF_0_6)?.is_none()
+            }
         })
     }
 }

@@ -2,11 +2,13 @@
 
 use super::disks::{change_to_an_empty_disk, file_in};
 use super::{all_can_park, assert_kept, await_logged, column, load, three_that_stay_down};
-use crate::support::{Local, copy_files, eventually, run};
+use crate::support::{Local, SmallDisk, copy_files, eventually, run};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use tallyguard_control::home::{self, HomeFile};
 use tallyguard_dev::LocalNode;
+use tallyguard_enclave::Dir;
 use tallyguard_node::log::LogFileKind;
 use tallyguard_supervisor::supervisor::FirstLaunch;
 
@@ -155,6 +157,17 @@ fn a_node_that_is_stopped_mends_its_home_file() {
     let written = load.stop_unharmed();
     park_two(&mesh).iter().for_each(|node| node.start().unwrap());
     assert_kept(&mesh, &written);
+}
+
+/// A member that release 0.6 parked has no such file, and can park again before it has written one.
+#[test]
+fn a_home_file_that_found_no_room_does_not_make_the_directory_a_copy() {
+    let scratch = tempfile::tempdir().unwrap();
+    let Some(disk) = SmallDisk::mount(&scratch.path().join("small"), 1) else { return };
+    let dir = Dir::at(&disk.path).unwrap();
+    disk.fill();
+    home::claim(&dir, "member.home").unwrap_err();
+    assert_eq!(home::find(&dir, "member.home").unwrap(), HomeFile::Missing);
 }
 
 /// A limit: only the operator knows whether the old disks can come back.

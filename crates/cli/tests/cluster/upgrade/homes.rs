@@ -34,20 +34,20 @@ fn members_that_0_6_parked_resume_in_their_directories_with_no_command() {
     assert_old_programs_kept(&operator, &release, &written);
 }
 
-#[test]
-fn under_a_supervisor_of_0_6_a_node_waits_for_its_copy_to_be_adopted_and_can_change_disks() {
-    let Some(release) = binary_of("0.6") else { return };
-    let (mut operator, written) = parked_by(&release);
-    let data = operator.path("node-1/data");
+/// Node 1 waits under a supervisor of 0.6, and is given a copy. Its old directory is `old`.
+fn give_a_waiting_launch_a_copy(operator: &mut Rehearsal) {
+    let list = operator.path("node-1/data/left-directories");
     operator.shell(
-        "install today/{tallyguard-node,node.manifest} node-1
-        cp -a node-1/data copy
+        "cp -a node-1/data copy
         start node-1 node
         mv node-1/data old && mv copy node-1/data",
     );
-    eventually("the old disk is listed", || data.join("left-directories").exists().then_some(()));
-    // Now only the supervisor knows of the old disk.
-    operator.shell("stop node-1 node; start node-1 node; start node-2 node");
+    eventually("the old disk is listed", || list.exists().then_some(()));
+    operator.shell("stop node-1 node");
+}
+
+fn adopt_once_it_is_refused(operator: &mut Rehearsal) {
+    operator.shell("start node-1 node; start node-2 node");
     eventually("it refuses the copy", || {
         operator.status()["nodes"][0]["note"].to_string().contains("--adopt-copy").then_some(())
     });
@@ -55,6 +55,25 @@ fn under_a_supervisor_of_0_6_a_node_waits_for_its_copy_to_be_adopted_and_can_cha
         "rm -r old
         tallyguard node --adopt-copy --yes --mesh node-1/mesh --machine node-1",
     );
+}
+
+#[test]
+fn a_copy_that_0_6_knew_of_must_be_adopted_after_the_upgrade() {
+    let Some(release) = binary_of("0.6") else { return };
+    let (mut operator, written) = parked_by(&release);
+    give_a_waiting_launch_a_copy(&mut operator);
+    install(&mut operator, 1, "today");
+    adopt_once_it_is_refused(&mut operator);
+    assert_old_programs_kept(&operator, &release, &written);
+}
+
+#[test]
+fn under_a_supervisor_of_0_6_a_node_waits_for_its_copy_to_be_adopted_and_can_change_disks() {
+    let Some(release) = binary_of("0.6") else { return };
+    let (mut operator, written) = parked_by(&release);
+    operator.shell("install today/{tallyguard-node,node.manifest} node-1");
+    give_a_waiting_launch_a_copy(&mut operator);
+    adopt_once_it_is_refused(&mut operator);
     assert_old_programs_kept(&operator, &release, &written);
 
     let load = old_load(&operator, &release);
