@@ -61,8 +61,25 @@ My first guess was that a true adoption is always safe. With no bound on copies,
 - The operator empties the old directory, adopts a copy, and later restores the old directory with its old `.home` file. That is an old disk coming back.
 - The operator adopts one directory while a launch is already resuming from another, and later copies that launch's log over it without the `.home` file.
 
+## What a second reader found
+
+Reading the code and trying it on real processes found six faults that are fixed: [Z60](bugs/Z60-a-read-only-disk-with-no-log-kept-a-node-in-old-log.md), [Z61](bugs/Z61-a-missing-mesh-directory-stopped-the-acks.md),
+[Z62](bugs/Z62-a-second-launch-kept-the-first-out.md), [Z63](bugs/Z63-a-launch-got-another-directory-than-its-watch.md), [Z64](bugs/Z64-an-empty-home-file-made-a-copy.md) and
+[Z65](bugs/Z65-an-upgrade-forgot-a-listed-copy.md). The model has no locks, read-only disks or launches that take time, so it could reach none of them.
+
+| What was done to a parked member's directory | ext4 and XFS | Btrfs | overlayfs, with `xino=off` over two file systems |
+|---|---|---|---|
+| It was mounted at a second place | Resumes | Resumes | Refuses its upper layer |
+| It was unmounted and mounted again | Resumes, on the same device | Refuses | Refuses |
+| The kernel dropped its inode | Resumes | Resumes | Refuses |
+| It was copied by hard links, or cloned to another device | Refuses | Not tried | Not tried |
+| It was copied by a snapshot or by reflinks | Not tried | Refuses | Not tried |
+
 ## What is left
 
+- [A copy at a running node's data path](bugs/Z66-a-copy-at-a-running-nodes-path.md) is an old disk until the node has replaced it.
+- [A copy of a log of 0.6](bugs/Z67-a-copy-of-a-log-of-0.6-resumes.md) resumes.
+- [Some file systems change a directory's numbers](bugs/Z68-a-home-loses-its-numbers.md), and then a member's own directory must be adopted.
 - A wrong adoption is an old disk. `after_a_wrong_adoption_a_recovery_from_the_old_disks_loses_writes_and_honest_volumes_refuse` asserts the outcome.
 - A supervisor that is paused, or whose look at the path hangs, tells the node nothing. A supervisor of 0.6 tells it only of a change that it could follow.
 - A majority whose old disks stay read-only during a live change needs a recovery (J64).
