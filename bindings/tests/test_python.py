@@ -227,10 +227,12 @@ def test_a_bare_writer_is_a_file_that_only_appends(launch: Launch) -> None:
         ("owner.draft().include(io.BufferedWriter(owner.draft().create('x')))", "TypeError"),
     ):
         assert python.failure(call)["error"] == error
-    python.run("draft = owner.draft()", "draft.include(log)", "log.write(b'b')", "log.close()")
+    python.run("log.write(b'b')", "owner.draft().assume_durable('').advance()")
+    assert python.failure("log.take_back()")["code"] == "bad_request"
+    python.run("draft = owner.draft()", "draft.include(log)", "log.write(b'c')", "log.close()")
     assert python.failure("log.write(b'late')")["error"] == "ValueError"
     python.run("draft.sync('').advance()")
-    assert python("owner.open_file(born, 'log').read()") == b"aab"
+    assert python("owner.open_file(born, 'log').read()") == b"aabc"
     assert python("gzip.decompress(owner.open_file(born, 'zipped').read())") == b"words"
 
 

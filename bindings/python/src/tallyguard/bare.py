@@ -107,14 +107,15 @@ class Writer(io.RawIOBase):
         _reserve(self._open_handle(), as_unsigned(size, 64))
 
     def take_back(self) -> None:
-        """Cuts off all that no state which was advanced to covers.
+        """Cuts off all that no advance has covered.
 
-        A draft that has synced any of those bytes can then not be advanced to.
+        A draft that has synced any of those bytes can then not be advanced to. It is refused if
+        the last advance that covered new bytes of this file did not include it.
         """
         _take_back(self._open_handle())
 
     def close(self) -> None:
-        """The file stays, and a draft that has it still syncs it."""
+        """The file stays, and the next sync still covers its new bytes."""
         super().close()
         _free_writer(self._handle)
 
@@ -234,7 +235,7 @@ class Draft:
         return self._make(_replace, label)
 
     def include(self, log: Writer) -> None:
-        """Has `sync` cover a log that an earlier state created, and that this one appends to."""
+        """Says that this state needs the new bytes of a log that an earlier state created."""
         if not isinstance(log, Writer):
             raise TypeError(f"a draft includes a Writer, and not a {type(log).__name__}")
         _include(self._handle, log._open_handle())

@@ -6,7 +6,7 @@ use crate::handles::{self, Object};
 use crate::memory::{bytes, place, text};
 use nix::errno::Errno;
 use std::ffi::{c_char, c_void};
-use std::io::{self, Write};
+use std::io::{self, ErrorKind, Write};
 use std::ptr::null_mut;
 use tallyguard_sdk::bare::{Draft, FileWriter};
 use tallyguard_sdk::{Code, Error};
@@ -56,8 +56,9 @@ unsafe fn make(
     Ok(())
 }
 
-/// Makes the draft's state cover all that has been appended to `log` by the time of the sync. That is a file
-/// which an earlier state of this instance created. Without this call, its new bytes are not synced.
+/// Says that the draft's state needs all that has been appended to `log` by the time of the sync. That is a
+/// file which an earlier state of this instance created. Without this call its new bytes are saved all the
+/// same, but tg_writer_take_back then fails.
 #[must_use]
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn tg_draft_include(
@@ -114,8 +115,9 @@ pub unsafe extern "C" fn tg_writer_reserve(
     unsafe { report(error, || change(writer, |writer| writer.reserve(bytes))) }
 }
 
-/// Cuts off all that was appended since the last state that covered this file was advanced to. A
-/// draft that has synced any of those bytes can then not be advanced to.
+/// Cuts off all that no advance has covered. A draft that has synced any of those bytes can then not be
+/// advanced to. It fails with TG_BAD_REQUEST if the last advance that covered new bytes of this file did
+/// not include it, since that state may need them.
 #[must_use]
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn tg_writer_take_back(
@@ -131,13 +133,16 @@ fn change(
 ) -> Result<(), CallFailure> {
     let changed = change(&handles::get(writer)?.0);
     changed.map_err(|error| {
+        if error.kind() == ErrorKind::InvalidInput && error.raw_os_error().is_none() {
+            return Error::BadRequest(error.to_string()).into();
+        }
         let why = format!("the disk refused to change the file: {error}");
         error.raw_os_error().map_or(Errno::EIO, Errno::from_raw).set();
         CallFailure::Harmless(tg_code::TG_IO, Code::Io.as_str(), why)
     })
 }
 
-/// Ends the handle. The file stays, and a draft that has it still syncs it. No later draft can
+/// Ends the handle. The file stays, and the next sync still covers its new bytes. No later draft can
 /// include it. It does nothing to NULL.
 #[unsafe(no_mangle)]
 pub extern "C" fn tg_writer_free(writer: *mut tg_writer) {

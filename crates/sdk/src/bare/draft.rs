@@ -101,7 +101,7 @@ impl Draft {
         });
         let own = created.map_err(|error| self.owner.fail_if_io(error))?;
         self.created.push(own.clone());
-        Ok(FileWriter(own))
+        Ok(FileWriter::new(own, Arc::downgrade(&self.owner.files)))
     }
 
     /// No later draft begins while the result is held.
@@ -122,19 +122,21 @@ impl Draft {
         Ok(file)
     }
 
-    /// Makes this state cover all that has been appended to `log` by the time of [`Self::sync`]. That is a
-    /// file which an earlier state of this instance created. Without this call, its new bytes are not synced.
+    /// Says that this state needs all that has been appended to `log` by the time of [`Self::sync`]. That is
+    /// a file which an earlier state of this instance created.
+    ///
+    /// Without this call its new bytes are saved all the same, but [`FileWriter::take_back`] then fails.
     ///
     /// # Errors
     /// [`Error::BadRequest`] unless the last state that was advanced to has the file.
     pub fn include(&mut self, log: &FileWriter) -> Result<(), Error> {
         check_process()?;
-        if !self.owner.files.last_state_has(&log.0) {
+        if !self.owner.files.last_state_has(&log.own) {
             let why = "the file is not part of the last state that was advanced to";
             return Err(Error::BadRequest(why.into()));
         }
-        if !self.included.iter().any(|it| Arc::ptr_eq(it, &log.0)) {
-            self.included.push(log.0.clone());
+        if !self.included.iter().any(|it| Arc::ptr_eq(it, &log.own)) {
+            self.included.push(log.own.clone());
         }
         Ok(())
     }
@@ -144,8 +146,8 @@ impl Draft {
         self.retired.push((counter, label.into()));
     }
 
-    /// Syncs the draft's files and their directory, and checks that a boot would still find them. It
-    /// rereads their new bytes, which must be just those that their writers were given.
+    /// Syncs the draft's files, their directory and every log that has grown, and checks that a boot would
+    /// still find them. It rereads their new bytes, which must be just those that their writers were given.
     ///
     /// `state` must cover every byte that the program will believe at its next boot: the state itself,
     /// or a collision-resistant hash of it. The boot gives the same bytes to [`Head::verify`](super::Head::verify).
@@ -176,11 +178,21 @@ impl Draft {
         self.check_retired()?;
         let files = &self.owner.files;
         files.check_room(self.created.len(), &self.retired)?;
-        let written: Vec<_> = self.included.iter().chain(&self.created).collect();
+        let unasked = self.unasked_logs();
+        let written: Vec<_> = self.included.iter().chain(&unasked).chain(&self.created).collect();
         let synced = files.sync_draft(&written, !self.created.is_empty(), self.acked_write);
         let synced = synced.map_err(|error| self.owner.fail(Error::disk(error)))?;
         let digest = key::digest(&files.driver, self.counter, files.mark_for(self.counter), state)?;
         Ok(Synced { draft: self, digest, files: synced })
+    }
+
+    /// Those that have grown, and that it neither includes nor retires. Nothing shows whether the state
+    /// needs their new bytes, and a power cut would take the volume if it did.
+    fn unasked_logs(&self) -> Vec<Arc<OwnFile>> {
+        let mut logs = self.owner.files.logs_with_new_bytes();
+        let is_included = |key: &FileKey| self.included.iter().any(|it| it.key == *key);
+        logs.retain(|log| !is_included(&log.key) && !self.retired.contains(&log.key));
+        logs
     }
 
     /// The ack would remove a file that this state, or a later one, needs.
@@ -232,7 +244,7 @@ impl Synced {
             .driver
             .with_bare(|bare| bare.check_serving().map(|()| bare.ownership.window_end()))?;
         let mut progress = draft.while_latest()?;
-        let written = match SyncedFile::fix_all(synced) {
+        let written = match SyncedFile::fix_all(synced, &draft.included) {
             Ok(written) => written,
             Err(error) => {
                 drop(progress);

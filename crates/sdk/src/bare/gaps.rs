@@ -4,10 +4,10 @@
 //! the head is past it, only this record tells that file from an acked one. Each record has all that
 //! earlier ones had, and a state's digest covers its last gap. So no state verifies with too old a record.
 
-use super::FileWriter;
 use super::in_use::{InUse, VolumeDir};
 use super::key::{GapMark, Key};
 use super::writer::OwnFile;
+use super::{FileWriter, lock};
 use crate::Error;
 use crate::driver::Driver;
 use crate::format::bare_name;
@@ -15,6 +15,7 @@ use crate::limits::MAX_DIRECTORY;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read, Write};
 use std::ops::Range;
+use std::sync::{Arc, Mutex, Weak};
 use tallyguard_enclave::Dir;
 use tallyguard_protocol::record::WINDOW;
 
@@ -107,7 +108,7 @@ pub(super) struct GapRecord {
     suffix: String,
     /// The end of the last gap, until that is written.
     unwritten: Option<u64>,
-    written: Option<InUse>,
+    written: Option<Arc<Mutex<InUse>>>,
 }
 
 impl GapRecord {
@@ -145,19 +146,19 @@ impl GapRecord {
         let Some(end) = self.unwritten.take() else { return Ok(()) };
         self.gaps.forget_the_oldest(acked, listed);
         let (name, names) = (format!("unacked-{end:016x}{}", self.suffix), at.dir.prepare_sync()?);
-        let mut writer = FileWriter(OwnFile::create(at, (end, "gaps".into()), &name)?);
-        writer.write_all(&key.seal(&self.gaps.encode()))?;
-        let durable = writer.0.sync()?;
+        let own = OwnFile::create(at, (end, "gaps".into()), &name)?;
+        FileWriter::new(own.clone(), Weak::new()).write_all(&key.seal(&self.gaps.encode()))?;
+        let durable = own.sync()?;
         names.sync()?;
-        self.written = Some(durable.check()?.found);
+        self.written = Some(durable.check()?.into_in_use());
         self.remove(&at.dir);
         self.names.push(name);
         Ok(())
     }
 
     /// Fails with `NotFound` if the next boot would not find what this launch has written.
-    pub fn check_in_place(&mut self, at: &VolumeDir) -> io::Result<()> {
-        self.written.as_mut().map_or(Ok(()), |it| it.check(at, None))
+    pub fn check_in_place(&self, at: &VolumeDir) -> io::Result<()> {
+        self.written.as_ref().map_or(Ok(()), |it| lock(it).check(at, None))
     }
 
     /// One that cannot be removed only takes room.

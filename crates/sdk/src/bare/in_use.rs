@@ -103,7 +103,12 @@ impl InUse {
         self.check_bytes(at, file)
     }
 
-    fn check_bytes(&mut self, VolumeDir { dir, tag }: &VolumeDir, file: &File) -> io::Result<()> {
+    /// The part of [`Self::check`] that does not look at the file's name.
+    pub fn check_bytes(
+        &mut self,
+        VolumeDir { dir, tag }: &VolumeDir,
+        file: &File,
+    ) -> io::Result<()> {
         self.check_no_failure()?;
         if self.bytes.seems_intact(dir, tag, file)? { Ok(()) } else { Err(overwritten(&self.name)) }
     }

@@ -3,6 +3,7 @@
 //! Linux reports a failed write once to each open file. The program never gets this one, so no sync of
 //! its own can use that report up.
 
+use super::files::StateFiles;
 use super::in_use::{InUse, VolumeDir, overwritten};
 use super::{FileKey, lock};
 use crate::fingerprint::Fingerprinter;
@@ -10,9 +11,9 @@ use crate::os::{hold_as_maker, post_fixed_length};
 use crate::{Error, check_process};
 use rustix::fs::{FallocateFlags, fallocate};
 use std::fs::File;
-use std::io::{self, Write};
+use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::FileExt;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use tallyguard_enclave::FileId;
 
 /// Appends to a file that [`Draft::create`](super::Draft::create) has made, and hashes what it appends.
@@ -20,9 +21,13 @@ use tallyguard_enclave::FileId;
 /// It has no buffer. A write appends all of its bytes or none, and a failure does not end the instance.
 /// Keep the writer for as long as later drafts are to [include](super::Draft::include) the file.
 #[derive(Debug)]
-pub struct FileWriter(pub(super) Arc<OwnFile>);
+pub struct FileWriter {
+    pub(super) own: Arc<OwnFile>,
+    files: Weak<StateFiles>,
+}
 
-/// A file that this instance has made. It stays open while the program's writer or a draft has it.
+/// A file that this instance has made. It stays open while the program's writer or a draft has it, and
+/// until an advance covers all of it.
 #[derive(Debug)]
 pub(super) struct OwnFile {
     pub key: FileKey,
@@ -38,6 +43,8 @@ struct Appends {
     written: Fingerprinter,
     /// The start of that, which a state that was advanced to covers.
     fixed: Fingerprinter,
+    /// The draft of that state had not asked for them, so the program may not know that they are fixed.
+    was_fixed_unasked: bool,
     take_backs: u64,
     /// Where the reserved room ends.
     reserved: u64,
@@ -46,26 +53,27 @@ struct Appends {
 }
 
 /// What a file should hold, once its sync has returned.
+#[derive(Debug)]
 pub(super) struct UncheckedFile {
     own: Arc<OwnFile>,
     content: Fingerprinter,
     take_backs: u64,
+    /// From before the sync.
+    in_use: Arc<Mutex<InUse>>,
 }
 
 /// What a file did hold after its sync.
 #[derive(Debug)]
-pub(super) struct SyncedFile {
-    pub own: Arc<OwnFile>,
-    content: Fingerprinter,
-    take_backs: u64,
-    /// From before it was reread.
-    pub found: InUse,
-}
+pub(super) struct SyncedFile(UncheckedFile);
 
 impl FileWriter {
+    pub(super) fn new(own: Arc<OwnFile>, files: Weak<StateFiles>) -> Self {
+        Self { own, files }
+    }
+
     /// How many bytes the file has, which is where the next write goes.
     pub fn length(&self) -> u64 {
-        lock(&self.0.appends).written.length()
+        lock(&self.own.appends).written.length()
     }
 
     /// Sets room aside on the disk for so many more bytes. The file's length does not change.
@@ -84,14 +92,19 @@ impl FileWriter {
         })
     }
 
-    /// Cuts off all that was appended since the last state that covered this file was advanced to.
-    /// A draft that has synced any of those bytes can then not be advanced to.
+    /// Cuts off all that no advance has covered. A draft that has synced any of those bytes can then not
+    /// be advanced to.
     ///
     /// # Errors
-    /// The operating system's.
+    /// The operating system's. `InvalidInput`, with nothing cut off, if the last advance that covered new
+    /// bytes of this file did not [include](super::Draft::include) it. That state may need them.
     pub fn take_back(&self) -> io::Result<()> {
         self.change(|file, appends| {
-            if appends.written.length() > appends.fixed.length() {
+            if appends.was_fixed_unasked {
+                let why = "a state that did not include the log has since been saved, and may need its bytes";
+                return Err(io::Error::new(ErrorKind::InvalidInput, why));
+            }
+            if appends.has_new_bytes() {
                 appends.cut(file, appends.fixed.length())?;
                 appends.written = appends.fixed.clone();
                 appends.take_backs += 1;
@@ -102,11 +115,19 @@ impl FileWriter {
 
     fn change(&self, change: impl FnOnce(&File, &mut Appends) -> io::Result<()>) -> io::Result<()> {
         check_process().map_err(io::Error::other)?;
-        let OwnFile { at, file, appends, .. } = &*self.0;
+        let OwnFile { at, file, appends, .. } = &*self.own;
         let mut appends = lock(appends);
         match appends.in_use.clone() {
             Some(in_use) => lock(&in_use).around_change(at, file, || change(file, &mut appends)),
             None => change(file, &mut appends),
+        }
+    }
+}
+
+impl Drop for FileWriter {
+    fn drop(&mut self) {
+        if let (Ok(()), Some(files)) = (check_process(), self.files.upgrade()) {
+            files.keep_open(&self.own);
         }
     }
 }
@@ -139,6 +160,10 @@ impl Write for FileWriter {
 }
 
 impl Appends {
+    fn has_new_bytes(&self) -> bool {
+        self.written.length() > self.fixed.length()
+    }
+
     /// A cut frees the reserved room, which another file may then take first.
     fn cut(&self, file: &File, length: u64) -> io::Result<()> {
         file.set_len(length).map(|()| drop(allocate(file, length, self.reserved)))
@@ -165,12 +190,22 @@ impl OwnFile {
         }))
     }
 
+    /// Whether it has any that no advance has covered.
+    pub fn has_new_bytes(&self) -> bool {
+        lock(&self.appends).has_new_bytes()
+    }
+
     /// Makes what has been appended so far durable. Other threads may append meanwhile.
     pub fn sync(self: &Arc<Self>) -> io::Result<UncheckedFile> {
         let appends = lock(&self.appends);
         let (content, take_backs) = (appends.written.clone(), appends.take_backs);
+        let in_use = match &appends.in_use {
+            Some(in_use) => in_use.clone(),
+            None => Arc::new(InUse::new(&self.name, &self.file, content.finish())?.into()),
+        };
         drop(appends);
-        self.file.sync_data().map(|()| UncheckedFile { own: self.clone(), content, take_backs })
+        self.file.sync_data()?;
+        Ok(UncheckedFile { own: self.clone(), content, take_backs, in_use })
     }
 }
 
@@ -178,19 +213,24 @@ impl UncheckedFile {
     /// Rereads all that no advance has covered. Fails with `NotFound` unless the file's name leads to
     /// just what its writer has written.
     pub fn check(self) -> io::Result<SyncedFile> {
-        let Self { own, content, take_backs } = self;
-        let (OwnFile { at, name, file, .. }, appends) = (&*own, lock(&own.appends));
-        let found = InUse::new(name, file, content.finish())?;
+        let Self { own, content, take_backs, in_use } = &self;
+        let (OwnFile { at, name, file, .. }, appends) = (&**own, lock(&own.appends));
         let mut reread = appends.fixed.clone();
         reread.read_on(file, content.length())?;
         at.dir.check_holds(name, FileId::of(file)?, appends.written.length())?;
-        // Bytes that were taken back meanwhile are never advanced to.
-        let is_same = reread.finish() == content.finish() || appends.take_backs != take_backs;
-        if !is_same || file.metadata()?.len() != appends.written.length() {
+        if file.metadata()?.len() != appends.written.length() {
             return Err(overwritten(name));
         }
+        // Bytes that were taken back meanwhile are never advanced to.
+        if appends.take_backs == *take_backs {
+            if reread.finish() != content.finish() {
+                return Err(overwritten(name));
+            }
+            // The reread shows the cache, where another may have put the right bytes back after the sync.
+            lock(in_use).check_bytes(at, file)?;
+        }
         drop(appends);
-        Ok(SyncedFile { own, content, take_backs, found })
+        Ok(SyncedFile(self))
     }
 }
 
@@ -201,30 +241,69 @@ pub(super) struct FixedFile {
 }
 
 impl SyncedFile {
-    /// Call it just before the advance. No file may come twice.
+    /// For a file that is no state's, and so is never advanced to.
+    pub fn into_in_use(self) -> Arc<Mutex<InUse>> {
+        self.0.in_use
+    }
+
+    /// Call it just before the advance. No file may come twice. `included` are those that the draft asked for.
     ///
     /// # Errors
     /// [`Error::BadRequest`], with nothing changed, if any bytes have been taken back. [`Error::Io`] for damage.
-    pub fn fix_all(files: Vec<Self>) -> Result<Vec<FixedFile>, Error> {
-        let owns: Vec<_> = files.iter().map(|it| it.own.clone()).collect();
+    pub fn fix_all(files: Vec<Self>, included: &[Arc<OwnFile>]) -> Result<Vec<FixedFile>, Error> {
+        let owns: Vec<_> = files.iter().map(|it| it.0.own.clone()).collect();
         let held: Vec<_> = files.into_iter().zip(owns.iter().map(|it| lock(&it.appends))).collect();
-        if let Some((synced, _)) = held.iter().find(|(it, now)| it.take_backs != now.take_backs) {
-            let label = &synced.own.key.1;
+        if let Some((synced, _)) = held.iter().find(|(it, now)| it.0.take_backs != now.take_backs) {
+            let label = &synced.0.own.key.1;
             let why = format!("an append to the file {label:?} was taken back after the sync");
             return Err(Error::BadRequest(why));
         }
-        let fixed = held.into_iter().map(|(synced, mut appends)| synced.fix(&mut appends));
+        let fixed = held.into_iter().map(|(it, mut appends)| it.fix(&mut appends, included));
         fixed.collect::<io::Result<_>>().map_err(Error::disk)
     }
 
-    fn fix(self, appends: &mut Appends) -> io::Result<FixedFile> {
-        let Self { own, content, found, .. } = self;
-        if let Some(in_use) = &appends.in_use {
-            lock(in_use).extend(&own.file, content.finish())?;
+    fn fix(self, appends: &mut Appends, included: &[Arc<OwnFile>]) -> io::Result<FixedFile> {
+        let UncheckedFile { own, content, in_use, .. } = self.0;
+        if appends.in_use.replace(in_use.clone()).is_some() {
+            lock(&in_use).extend(&own.file, content.finish())?;
+            appends.was_fixed_unasked = !included.iter().any(|it| Arc::ptr_eq(it, &own));
         }
-        let in_use = appends.in_use.get_or_insert_with(|| Arc::new(found.into())).clone();
         post_fixed_length(&own.file, content.length());
         appends.fixed = content;
         Ok(FixedFile { own, in_use })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::{Duration, UNIX_EPOCH};
+    use tallyguard_enclave::Dir;
+
+    #[test]
+    fn bytes_that_another_has_put_back_after_the_sync_are_synced_again() {
+        for case in 0..4 {
+            let [is_a_log, is_put_back] = [1, 2].map(|bit| case & bit != 0);
+            let scratch = tempfile::tempdir().unwrap();
+            let at = VolumeDir { dir: Dir::at(scratch.path()).unwrap(), tag: "tag".into() };
+            let own = OwnFile::create(&at, (1, "log".into()), "log").unwrap();
+            if is_a_log {
+                SyncedFile::fix_all(vec![own.sync().unwrap().check().unwrap()], &[]).unwrap();
+            }
+            let mut writer = FileWriter::new(own.clone(), Weak::new());
+            writer.write_all(b"record").unwrap();
+            let unchecked = own.sync().unwrap();
+            if is_put_back {
+                // Before Linux 6.13, writes within one tick leave the same time.
+                std::thread::sleep(Duration::from_millis(30));
+                std::fs::write(scratch.path().join("log"), b"record").unwrap();
+            }
+            // That sync makes a marker, which moves the directory's time.
+            let dir = File::open(scratch.path()).unwrap();
+            dir.set_modified(UNIX_EPOCH).unwrap();
+            unchecked.check().unwrap();
+            let has_synced = dir.metadata().unwrap().modified().unwrap() != UNIX_EPOCH;
+            assert_eq!(has_synced, is_put_back, "case {case}");
+        }
     }
 }

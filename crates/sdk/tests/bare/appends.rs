@@ -1,8 +1,8 @@
 //! What a program can do with a writer.
 
-use crate::{Site, append, bytes_read, files, save, stage_append, start_log};
-use std::io::{Read, Write};
-use std::os::unix::fs::MetadataExt;
+use crate::{Site, append, bytes_read, files, save, stage, stage_append, start_log};
+use std::io::{ErrorKind, Read, Write};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tallyguard_sdk::Code;
 
@@ -134,4 +134,70 @@ fn an_append_does_not_read_its_whole_log() {
     let before = bytes_read();
     (0..20).for_each(|_| _ = append(&owner, &log, b"record").unwrap());
     assert!(bytes_read() - before < 1 << 20);
+}
+
+#[test]
+fn no_state_is_acked_on_damaged_bytes_of_a_log_that_its_draft_did_not_include() {
+    for is_dropped in [false, true] {
+        let site = Site::new();
+        let (owner, _) = site.open("disk").unwrap();
+        let (_, mut log) = start_log(&owner, b"acked");
+        save(&owner, "old").unwrap();
+        log.write_all(b", forgotten").unwrap();
+        let _log = Some(log).filter(|_| !is_dropped);
+        site.hosts_file("disk", "log").write_all_at(b"x", 10).unwrap();
+        assert_eq!(save(&owner, "needs them").unwrap_err().code(), Code::Io);
+        assert_eq!(site.open("disk").unwrap().1, "old");
+    }
+}
+
+#[test]
+fn nothing_is_taken_back_that_a_state_may_need_though_its_draft_did_not_include_it() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    let (_, mut log) = start_log(&owner, b"acked");
+    log.write_all(b", forgotten").unwrap();
+    save(&owner, "needs them").unwrap();
+    assert_eq!(log.take_back().unwrap_err().kind(), ErrorKind::InvalidInput);
+    assert_eq!(content(&site, "log"), "acked, forgotten");
+
+    append(&owner, &log, b", included").unwrap();
+    log.write_all(b", given up").and(log.take_back()).unwrap();
+    assert_eq!(content(&site, "log"), "acked, forgotten, included");
+
+    log.write_all(b", forgotten").unwrap();
+    let synced = stage(&owner, "needs them").unwrap();
+    log.take_back().unwrap();
+    assert_eq!(synced.advance().unwrap_err().code(), Code::BadRequest);
+}
+
+#[test]
+fn a_log_whose_writer_is_dropped_stays_open_only_until_its_bytes_are_covered() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    let is_open = || site.hosts_file("disk", "log").try_lock_shared().is_err();
+    let mut draft = owner.draft().unwrap();
+    let mut log = draft.create("log").unwrap();
+    let synced = draft.sync(b"").unwrap();
+    log.write_all(b"as a buffer writes when it is dropped").unwrap();
+    drop(log);
+    synced.advance().unwrap();
+    assert!(is_open());
+    save(&owner, "covers them").unwrap();
+    assert!(!is_open());
+}
+
+#[test]
+fn the_new_bytes_of_a_log_that_is_retired_do_not_matter() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    let (_, mut log) = start_log(&owner, b"acked");
+    log.write_all(b", given up").unwrap();
+    let mut draft = owner.draft().unwrap();
+    draft.replace("log").unwrap();
+    let synced = draft.sync(b"").unwrap();
+    log.take_back().unwrap();
+    synced.advance().unwrap();
+    log.write_all(b", too late").unwrap();
+    save(&owner, "goes on").unwrap();
 }

@@ -1,6 +1,6 @@
 //! Damage to bytes that a state already covers. The cheap checks find most of it, and a boot all of it.
 
-use crate::{Site, append, bytes_read, files, save, stage_append, start_log};
+use crate::{Site, append, bytes_read, files, load, save, stage_append, start_log};
 use std::fs;
 use std::io::{Read, Write};
 use std::os::unix::fs::FileExt;
@@ -145,4 +145,19 @@ fn no_hole_is_read_by_a_boot_or_the_write_after_a_backup_by_hard_links() {
     let_the_clock_tick();
     log.write_all_at(b"x", 50).and(log.set_modified(UNIX_EPOCH)).unwrap();
     assert_eq!(save(&owner, "lost").unwrap_err().code(), Code::Io);
+}
+
+#[test]
+fn no_successor_acks_once_a_backup_has_overwritten_a_log_that_no_draft_included() {
+    let site = Site::new();
+    let (old, _) = site.open("disk").unwrap();
+    let (born, mut log) = start_log(&old, b"the first record");
+    site.copy("disk", "backup");
+    log.write_all(b"a second record").unwrap();
+    save(&old, "an index of both").unwrap();
+
+    let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+    let (new, _) = boot.open(|head| head.open(born, "log").and_then(|_| load(head))).unwrap();
+    site.copy("backup", "disk");
+    assert_eq!(save(&new, "new").map_err(|it| it.code()), Err(Code::Io));
 }

@@ -36,6 +36,8 @@ pub(super) struct StateFile {
     in_use: Option<Arc<Mutex<InUse>>>,
     /// It is alive while this instance's program may append more.
     own: Weak<OwnFile>,
+    /// In place of a writer that was dropped, until an advance covers its last bytes.
+    kept_open: Option<Arc<OwnFile>>,
     /// Otherwise it is a draft's or is retired, and may be removed at any time.
     is_in_last_state: bool,
     /// By an acked state of a predecessor, which may yet remove it.
@@ -47,8 +49,18 @@ pub(super) struct StateFile {
 
 impl StateFile {
     fn new(name: String, acked: u64, is_in_last_state: bool) -> Self {
-        let (in_use, own, was_retired, retired_in, retirement) = Default::default();
-        Self { name, acked, in_use, own, is_in_last_state, was_retired, retired_in, retirement }
+        let (in_use, own, kept_open, was_retired, retired_in, retirement) = Default::default();
+        Self {
+            name,
+            acked,
+            in_use,
+            own,
+            kept_open,
+            is_in_last_state,
+            was_retired,
+            retired_in,
+            retirement,
+        }
     }
 }
 
@@ -286,6 +298,20 @@ impl StateFiles {
         self.entries().get(&own.key).is_some_and(is_it)
     }
 
+    /// Those of the last state that was advanced to, with bytes that it does not cover.
+    pub fn logs_with_new_bytes(&self) -> Vec<Arc<OwnFile>> {
+        let entries = self.entries();
+        let logs = entries.values().filter(|it| it.is_in_last_state);
+        logs.filter_map(|it| it.own.upgrade()).filter(|own| own.has_new_bytes()).collect()
+    }
+
+    /// Call it when the file's writer is dropped. Only this descriptor hears of all its failed writes.
+    pub fn keep_open(&self, own: &Arc<OwnFile>) {
+        if let Some(entry) = self.entries().get_mut(&own.key) {
+            entry.kept_open = own.has_new_bytes().then(|| own.clone());
+        }
+    }
+
     /// Refuses a state that grows past the limit. An earlier release may have stored a larger one.
     pub fn check_room(&self, adds: usize, retires: &[FileKey]) -> Result<(), Error> {
         let (entries, retires) = (self.entries(), BTreeSet::from_iter(retires));
@@ -304,6 +330,7 @@ impl StateFiles {
             if let Some(entry) = entries.get_mut(&own.key) {
                 (entry.in_use, entry.own) = (Some(in_use), Arc::downgrade(&own));
                 entry.is_in_last_state = true;
+                entry.kept_open.take_if(|own| !own.has_new_bytes());
             }
         }
         for key in retires {
