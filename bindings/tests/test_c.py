@@ -14,7 +14,7 @@ HERE = Path(__file__).parent
 def checks(request: pytest.FixtureRequest, mesh: Mesh) -> Path:
     static = request.param == "static"
     program = build_c(HERE / "checks.c", mesh.folder / request.param, *STRICT, static=static)
-    assert (b"libtallyguard.so.1" in program.read_bytes()) != static
+    assert (b"libtallyguard.so.2" in program.read_bytes()) != static
     return program
 
 
@@ -98,6 +98,15 @@ def test_the_shared_library_exports_just_what_the_header_declares() -> None:
     )
     assert sorted(exported.split()) == sorted(declared)
     subprocess.run(["c++", "-fsyntax-only", "-Wall", "-Werror", "-xc++", header], check=True)
+
+
+def test_no_call_goes_while_the_soname_stays() -> None:
+    """A program that lacks a call finds out when it makes it, which may be after its claim."""
+    soname, *calls = (HERE / "exports.txt").read_text().split()
+    library = BUILT / "prefix/lib/libtallyguard.so"
+    assert f"[{soname}]" in subprocess.check_output(["readelf", "-d", library], text=True)
+    listing = ["nm", "--dynamic", "--defined-only", "--just-symbols", str(library)]
+    assert set(subprocess.check_output(listing, text=True).split()) >= set(calls)
 
 
 @pytest.mark.parametrize("options", ["", "--pagesize 1024 --autovacuum --without-rowid --nosync"])

@@ -1,5 +1,6 @@
 fn main() {
     // The number changes when a program that was linked against an earlier library would break.
-    println!("cargo::rustc-cdylib-link-arg=-Wl,-soname,libtallyguard.so.1");
+    // Write `bindings/tests/exports.txt` afresh only then.
+    println!("cargo::rustc-cdylib-link-arg=-Wl,-soname,libtallyguard.so.2");
     println!("cargo::rerun-if-changed=build.rs");
 }
