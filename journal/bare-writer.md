@@ -22,7 +22,7 @@ sync. The two differ only after a draft that was synced and given up, and a thir
 
 **Reserving keeps the length.** With plain `fallocate`, or zeros written ahead, a file is longer than its data, and finding the data's end was half of the old guessing.
 `FALLOC_FL_KEEP_SIZE` lets `sync` demand the exact length, which also catches another's append. The price is that each sync records a new length. The store's log avoids that
-with zeros, and its syncs take half as long. A bare log that wrote zeros ahead loses that gain, which was not measured here.
+with zeros, and its syncs take half as long. A bare log that wrote zeros ahead had no such gain on [the disk that was measured](#what-it-costs).
 
 **`take_back` has no argument.** It returns to the fixed part, whose hash is at hand. Another length would need a reread to find its hash. A write that fails appends nothing, so a torn
 record needs no finer cut. A draft that has synced what is then taken back must not advance, so the advance compares a count of take-backs under the writers' locks.
@@ -30,14 +30,26 @@ record needs no finer cut. A draft that has synced what is then taken back must 
 **One lock replaces the notices of logs' ends.** A successor must not hold its predecessor to bytes that it may take back. Release 0.6 posted an end for each log and each state in flight, at most
 256, and lost them when the `Owner` closed (X306). The fixed length only grows, and covers every head, so one lock on the file itself says enough. [Locks on the log](notices.md) once hung a
 program that locked it, but no program has the file now, and this lock lies beyond any data. The boot's rule for logs that had lost their `flock` went too (X305).
-A predecessor of 0.6 posts no such lock, so its successor ends with `io` if it takes back an append. Nothing is lost, and reading its notices would have been code for old programs alone.
+A predecessor of 0.6 posts no such lock. Its successor first held it to all of its data, and [ended when it took back an append](bugs/Z53-a-take-back-of-0-6-ended-its-successor.md). Now it holds it to none.
+Reading its notices would have been code for old programs alone.
 
 **C's calls have new names.** Under the old ones, a program of 0.6 would have compiled with a warning, or linked with the shared library, and taken a handle for a descriptor. It could then
-have acked an empty file. Now it fails to link.
+have acked an empty file. Now it fails to link. The shared library needed [a new soname](bugs/Z52-an-old-c-program-fenced-and-died.md) too.
 
 **A failed write does not end the instance.** It did not with a raw file, and a program on a full disk needs to go on and retire something.
 
 **No buffer.** With one, a full disk would first show in `sync`, where it is fatal.
+
+## A log that is not included
+
+A draft that forgot `include` was [acked on bytes that nobody had synced](bugs/Z50-a-forgotten-include-lost-the-volume.md). With a writer the SDK knows which logs have grown, though not whether the state needs the new bytes.
+
+| Option | Why not, or why |
+|---|---|
+| Refuse the sync | It would stop, now and then, a sound program in which one thread appends while another saves something else. A log whose writer was dropped could never be included, so it would stop for good. |
+| Sync them, and leave them to `take_back` | A `take_back` would then cut acked bytes, and each sync would reread all of them. |
+| Sync and fix them | A program that gives up an append, saves another state and then takes back would cut nothing, and not know. Its next record would lie at the wrong place. |
+| **Sync and fix them, and refuse that `take_back`** | Chosen. Only the one order that cannot be told from a mistake fails, and it says so. |
 
 ## Synced bytes
 
@@ -55,7 +67,17 @@ during that one system call, or within one tick of a coarse clock. The piece tha
 | New byte | Read once and hashed once. A log's is read and hashed again by the patrol. | The same, and hashed once more as it is written |
 | Write to a log that a state covers | One system call | Four, with the checks of its last bytes and its change time |
 
-These are counted from the code. No time was measured, since the machine was building.
+These are counted from the code. The times below are from a quiet virtual machine of 32 cores with ext4, release builds without LTO, and a `dev` mesh of three nodes on the same disk.
+Each run makes 2,000 states that append 128 bytes to one log. Old and new ran alternately, three times each. A figure is the mean µs from `draft` to the end of `sync`.
+
+| | Release 0.6 | 0.6, with 1 MiB of zeros ahead | Now | Now, with 1 MiB reserved |
+|---|---|---|---|---|
+| Rust | 332, 254, 317 | 406, 389, 408 | 272, 301, 304 | 274, 283, 294 |
+| C | 292, 310, 324 | 444, 404, 445 | 300, 298, 338 | 251, 289, 320 |
+| Python | 387, 380, 387 | 474, 468, 500 | 346, 343, 362 | 314, 355, 421 |
+
+The ack added 620 to 830 µs in every case. So the writer costs nothing that this shows. We had expected zeros ahead to win, and they lost by about 110 µs, probably because 0.6 read
+them at each sync to find the data's end. But this disk is virtual, and its syncs are short. On one whose flush takes milliseconds, recording a new length may cost a second flush, which was not measured.
 
 ## What went wrong on the way
 

@@ -5,7 +5,7 @@
 
 use crate::Fingerprint;
 use crate::disk::lacks_a_descriptor;
-use crate::os::{SyncedBytes, fixed_length, is_held_by_its_maker};
+use crate::os::{SyncedBytes, fixed_length, is_held_by_its_maker, posted_length};
 use rustix::fs::{AtFlags, StatxFlags, statx};
 use std::fs::File;
 use std::io::{self, ErrorKind};
@@ -45,9 +45,13 @@ impl InUse {
 
     /// Of an earlier launch's file.
     pub fn inherited(name: &str, file: &File) -> io::Result<Self> {
-        let length = if is_held_by_its_maker(file) { 0 } else { file.metadata()?.len() };
-        let found = Self::new(name, file, Fingerprint::of_start(file, fixed_length(file)?)?)?;
-        Ok(Self { least_length: length.max(found.least_length), ..found })
+        let (fixed, least_length) = match posted_length(file) {
+            Some(fixed) => (fixed, fixed),
+            // A maker may take back all that it has not said is fixed.
+            None if is_held_by_its_maker(file) => (0, 0),
+            None => (fixed_length(file)?, file.metadata()?.len()),
+        };
+        Ok(Self { least_length, ..Self::new(name, file, Fingerprint::of_start(file, fixed)?)? })
     }
 
     /// `copy` holds the same, and has taken the file's name.

@@ -33,9 +33,13 @@ pub(crate) fn post_fixed_length(file: &File, length: u64) {
 /// How much of an earlier launch's file will not change. It covers all that any head needs, but for the
 /// zeros at the end, which a program of release 0.6 may still write over.
 pub(crate) fn fixed_length(file: &File) -> io::Result<u64> {
+    posted_length(file).map_or_else(|| end_of_data(file), Ok)
+}
+
+pub(crate) fn posted_length(file: &File) -> Option<u64> {
     let mut found = byte_lock(libc::F_WRLCK, FIXED_START..FIXED_START + 1);
     let is_posted = fcntl(file, FcntlArg::F_OFD_GETLK(&mut found)).is_ok()
         && (i32::from(found.l_type), found.l_start) == (libc::F_RDLCK, FIXED_START)
         && found.l_len > 0;
-    if is_posted { Ok(found.l_len as u64 - 1) } else { end_of_data(file) }
+    is_posted.then(|| found.l_len as u64 - 1)
 }

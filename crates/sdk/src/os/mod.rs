@@ -26,7 +26,9 @@ pub use directory::Directory;
 pub(crate) use held::HeldFiles;
 pub use host_log::tell_host;
 pub(crate) use inherited::InheritedFiles;
-pub(crate) use maker::{fixed_length, hold_as_maker, is_held_by_its_maker, post_fixed_length};
+pub(crate) use maker::{
+    fixed_length, hold_as_maker, is_held_by_its_maker, post_fixed_length, posted_length,
+};
 pub(crate) use notice::LockNotice;
 pub use port::SharedPort;
 pub use promotion::Promotion;

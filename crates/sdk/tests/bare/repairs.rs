@@ -268,3 +268,17 @@ fn a_predecessor_of_release_0_6_may_append_over_its_zeros_and_cut_them_off() {
     });
     save(&opened.unwrap().0, "new").unwrap();
 }
+
+/// It holds the `flock`, and does not say how much of its log is fixed.
+#[test]
+fn a_predecessor_of_release_0_6_may_take_back_an_append() {
+    let site = Site::new();
+    let (born, _) = start_log(&site.open("disk").unwrap().0, b"acked");
+    let log = site.hosts_file("disk", "log");
+    log.lock().and(log.write_all_at(b", never acked", 5)).unwrap();
+    let new = site.open_on(born, "log");
+    log.set_len(5).unwrap();
+    save(&new, "new").unwrap();
+    fs::remove_file(&files(&site.dir("disk"))[0]).unwrap();
+    assert_eq!(save(&new, "lost").unwrap_err().code(), Code::Io);
+}
