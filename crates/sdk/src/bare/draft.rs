@@ -99,9 +99,9 @@ impl Draft {
             progress.last_with_a_file = self.counter;
             self.owner.files.create(key, self.acked_write)
         });
-        let own = created.map_err(|error| self.owner.fail_if_io(error))?;
-        self.created.push(own.clone());
-        Ok(FileWriter::new(own, Arc::downgrade(&self.owner.files)))
+        let writer = created.map_err(|error| self.owner.fail_if_io(error))?;
+        self.created.push(writer.own.clone());
+        Ok(writer)
     }
 
     /// No later draft begins while the result is held.

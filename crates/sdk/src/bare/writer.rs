@@ -3,7 +3,6 @@
 //! Linux reports a failed write once to each open file. The program never gets this one, so no sync of
 //! its own can use that report up.
 
-use super::files::StateFiles;
 use super::in_use::{InUse, VolumeDir, overwritten};
 use super::{FileKey, lock};
 use crate::fingerprint::Fingerprinter;
@@ -23,7 +22,18 @@ use tallyguard_enclave::FileId;
 #[derive(Debug)]
 pub struct FileWriter {
     pub(super) own: Arc<OwnFile>,
-    files: Weak<StateFiles>,
+    kept_open: Weak<KeptOpen>,
+}
+
+/// Has a file whose writer was dropped, until an advance covers its last bytes. Only that descriptor
+/// hears of all its failed writes.
+#[derive(Debug, Default)]
+pub(super) struct KeptOpen(Mutex<Option<Arc<OwnFile>>>);
+
+impl KeptOpen {
+    pub fn close_if_covered(&self) {
+        lock(&self.0).take_if(|own| !own.has_new_bytes());
+    }
 }
 
 /// A file that this instance has made. It stays open while the program's writer or a draft has it, and
@@ -67,8 +77,8 @@ pub(super) struct UncheckedFile {
 pub(super) struct SyncedFile(UncheckedFile);
 
 impl FileWriter {
-    pub(super) fn new(own: Arc<OwnFile>, files: Weak<StateFiles>) -> Self {
-        Self { own, files }
+    pub(super) fn new(own: Arc<OwnFile>, kept_open: Weak<KeptOpen>) -> Self {
+        Self { own, kept_open }
     }
 
     /// How many bytes the file has, which is where the next write goes.
@@ -126,8 +136,9 @@ impl FileWriter {
 
 impl Drop for FileWriter {
     fn drop(&mut self) {
-        if let (Ok(()), Some(files)) = (check_process(), self.files.upgrade()) {
-            files.keep_open(&self.own);
+        if let (Ok(()), Some(kept_open)) = (check_process(), self.kept_open.upgrade()) {
+            *lock(&kept_open.0) = Some(self.own.clone());
+            kept_open.close_if_covered();
         }
     }
 }

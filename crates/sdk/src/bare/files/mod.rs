@@ -8,7 +8,7 @@ use super::key::GapMark;
 use super::look::Look;
 use super::neighbours::{Neighbours, NoticeTopic, RangeNotice};
 use super::retired::RetiredList;
-use super::writer::{FixedFile, OwnFile};
+use super::writer::{FileWriter, FixedFile, KeptOpen, OwnFile};
 use super::{FileKey, lock};
 use crate::Error;
 use crate::driver::Driver;
@@ -36,8 +36,7 @@ pub(super) struct StateFile {
     in_use: Option<Arc<Mutex<InUse>>>,
     /// It is alive while this instance's program may append more.
     own: Weak<OwnFile>,
-    /// In place of a writer that was dropped, until an advance covers its last bytes.
-    kept_open: Option<Arc<OwnFile>>,
+    kept_open: Arc<KeptOpen>,
     /// Otherwise it is a draft's or is retired, and may be removed at any time.
     is_in_last_state: bool,
     /// By an acked state of a predecessor, which may yet remove it.
@@ -305,13 +304,6 @@ impl StateFiles {
         logs.filter_map(|it| it.own.upgrade()).filter(|own| own.has_new_bytes()).collect()
     }
 
-    /// Call it when the file's writer is dropped. Only this descriptor hears of all its failed writes.
-    pub fn keep_open(&self, own: &Arc<OwnFile>) {
-        if let Some(entry) = self.entries().get_mut(&own.key) {
-            entry.kept_open = own.has_new_bytes().then(|| own.clone());
-        }
-    }
-
     /// Refuses a state that grows past the limit. An earlier release may have stored a larger one.
     pub fn check_room(&self, adds: usize, retires: &[FileKey]) -> Result<(), Error> {
         let (entries, retires) = (self.entries(), BTreeSet::from_iter(retires));
@@ -330,7 +322,7 @@ impl StateFiles {
             if let Some(entry) = entries.get_mut(&own.key) {
                 (entry.in_use, entry.own) = (Some(in_use), Arc::downgrade(&own));
                 entry.is_in_last_state = true;
-                entry.kept_open.take_if(|own| !own.has_new_bytes());
+                entry.kept_open.close_if_covered();
             }
         }
         for key in retires {
@@ -338,7 +330,7 @@ impl StateFiles {
         }
     }
 
-    pub fn create(&self, key: FileKey, acked: u64) -> Result<Arc<OwnFile>, Error> {
+    pub fn create(&self, key: FileKey, acked: u64) -> Result<FileWriter, Error> {
         let label = &key.1;
         let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
         if !(1..=MAX_LABEL).contains(&label.len()) || !label.bytes().all(is_plain) {
@@ -354,8 +346,10 @@ impl StateFiles {
         }
         let name = self.name_of(&key, acked)?;
         let own = OwnFile::create(&self.at, key.clone(), &name).map_err(Error::disk)?;
-        self.entries().insert(key, StateFile::new(name, acked, false));
-        Ok(own)
+        let entry = StateFile::new(name, acked, false);
+        let writer = FileWriter::new(own, Arc::downgrade(&entry.kept_open));
+        self.entries().insert(key, entry);
+        Ok(writer)
     }
 
     /// Takes the counters that the claim has jumped over, whose states will never be acked.
