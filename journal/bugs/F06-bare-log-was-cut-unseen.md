@@ -20,3 +20,5 @@ since that looks just like a restored backup. It must start a new log.
 
 **Rejected.** Failing only if the old bytes read as zeros. It would allow reuse, but miss a log that is opened to append,
 which leaves no hole.
+
+**Since release 0.7.** `the_next_write_fails_after_damage_that_shows_but_not_after_a_write_that_changed_nothing` in `crates/sdk/tests/bare/damage.rs` replaces those tests.

@@ -14,3 +14,5 @@ had filled with zeros. Each successor in that directory failed its first write w
 **Test.** `a_predecessors_append_over_zeros_stops_no_successor_but_lost_data_does` in `crates/sdk/tests/bare/repairs.rs`.
 
 **Cost.** The hash misses what a running copy writes over those zeros during the boot. The second fix of A01 notices that.
+
+**Since release 0.7.** `a_predecessor_of_release_0_6_may_append_over_its_zeros_and_cut_them_off` and `a_predecessors_append_stops_no_successor_but_lost_data_does` replace that test.
