@@ -5,6 +5,7 @@
 mod bad_disks;
 #[cfg(debug_assertions)]
 mod excuses;
+#[cfg(debug_assertions)]
 mod healing;
 #[cfg(debug_assertions)]
 mod parking;
