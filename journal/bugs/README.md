@@ -50,6 +50,13 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [J31](J31-short-records-over-a-long-one.md) | Short records over a long one ended a bare owner. | fixed | `short_records_may_follow_a_long_one_that_was_taken_back` |
 | [X305](X305-an-unlocked-log-with-reserved-room.md) | No successor booted beside an unlocked log. | fixed, for an appender of 0.7 | `appends_keep_no_successor_out_though_their_owner_is_closed_or_fenced` |
 | [X306](X306-a-taken-back-append-with-no-notice.md) | A taken-back append ended a successor. | fixed, for a predecessor of 0.7 | `a_predecessor_may_take_back_what_the_head_lacks` |
+| [Z30](Z30-a-query-on-a-full-disk-ended-the-instance.md) | A query on a full disk ended the instance. | fixed | `a_query_ends_no_instance_however_little_room_the_disk_has` |
+| [Z31](Z31-an-fts-table-answered-from-its-old-words.md) | An FTS table answered from its old words. | fixed | `an_fts_table_is_read_but_not_searched_or_changed_until_it_is_rebuilt` |
+| [Z32](Z32-a-function-on-one-connection-decides-an-index.md) | A function that one connection replaces decides an index for all. | documented limit | `a_connection_without_the_stand_in_misses_what_that_has_indexed` |
+| [Z33](Z33-a-repaired-index-stayed-set-aside-on-other-connections.md) | A repaired index stayed set aside on other connections. | fixed | `every_connection_writes_again_once_another_has_repaired_the_only_such_index` |
+| [Z34](Z34-a-shared-connection-is-closed-under-its-user.md) | A pool's one shared connection is closed under its user. | open | |
+| [Z35](Z35-a-session-with-binds-refuses-too-many-settings.md) | A session with `binds` refuses settings that it could keep. | open | |
+| [Z36](Z36-sqlalchemys-floor-keeps-an-index-set-aside.md) | SQLAlchemy's `floor` keeps a sound index set aside. | open | |
 | [Z20](Z20-devs-hint-raised-an-alarm.md) | The command that `dev` suggested raised an alarm after the README's. | fixed | `the_command_that_dev_suggests_works_after_the_readmes` |
 | [K101](K101-a-recovery-from-old-logs.md), [A08](A08-log-cut-short.md), [A17](A17-an-abandoned-founding-is-finished.md), [K03](K03-verdicts-counted-only-the-configs-seats.md), [K30](K30-giving-up-a-cell-forgot-its-revocations.md), [K104](K104-a-revocation-missed-a-cell-that-old-tools-moved-to.md), [K105](K105-a-given-up-cell-gave-a-name-a-second-volume.md), [F62](F62-a-withdrawn-revocation-blocks-a-recovery.md), [X113](X113-an-older-sqlite-added-other-digits-to-an-image.md), [A12](A12-fenced-write-stopped-a-loader.md) | Each needs a fact that no surviving party has, a compromised cell, or a wrong word from the operator. | limits | [The page of limits](../../docs/understand/limits.md) names them. |
 
