@@ -57,6 +57,12 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z34](Z34-a-shared-connection-is-closed-under-its-user.md) | A pool's one shared connection is closed under its user. | open | |
 | [Z35](Z35-a-session-with-binds-refuses-too-many-settings.md) | A session with `binds` refuses settings that it could keep. | open | |
 | [Z36](Z36-sqlalchemys-floor-keeps-an-index-set-aside.md) | SQLAlchemy's `floor` keeps a sound index set aside. | open | |
+| [Z50](Z50-a-forgotten-include-lost-the-volume.md) | A forgotten `include` lost the volume. | fixed | `no_state_is_acked_on_damaged_bytes_of_a_log_that_its_draft_did_not_include` |
+| [Z51](Z51-the-reread-saw-pages-that-were-not-synced.md) | The reread was satisfied by pages that were not synced. | fixed | `bytes_that_another_has_put_back_after_the_sync_are_synced_again` |
+| [Z52](Z52-an-old-c-program-fenced-and-died.md) | A C program of 0.6 fenced the running instance, and then died. | fixed | `test_no_call_goes_while_the_soname_stays` |
+| [Z53](Z53-a-take-back-of-0-6-ended-its-successor.md) | A program of 0.6 that took back an append ended its successor. | fixed | `a_predecessor_of_release_0_6_may_take_back_an_append` |
+| [Z54](Z54-an-unflushed-buffer-is-not-synced.md) | Bytes in a buffer round a writer are not synced. | limit | None |
+| [Z55](Z55-btrfs-refuses-an-append-to-reserved-room.md) | On a full Btrfs, an append to reserved room is refused. | limit | None |
 | [Z20](Z20-devs-hint-raised-an-alarm.md) | The command that `dev` suggested raised an alarm after the README's. | fixed | `the_command_that_dev_suggests_works_after_the_readmes` |
 | [K101](K101-a-recovery-from-old-logs.md), [A08](A08-log-cut-short.md), [A17](A17-an-abandoned-founding-is-finished.md), [K03](K03-verdicts-counted-only-the-configs-seats.md), [K30](K30-giving-up-a-cell-forgot-its-revocations.md), [K104](K104-a-revocation-missed-a-cell-that-old-tools-moved-to.md), [K105](K105-a-given-up-cell-gave-a-name-a-second-volume.md), [F62](F62-a-withdrawn-revocation-blocks-a-recovery.md), [X113](X113-an-older-sqlite-added-other-digits-to-an-image.md), [A12](A12-fenced-write-stopped-a-loader.md) | Each needs a fact that no surviving party has, a compromised cell, or a wrong word from the operator. | limits | [The page of limits](../../docs/understand/limits.md) names them. |
 
