@@ -63,6 +63,16 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z53](Z53-a-take-back-of-0-6-ended-its-successor.md) | A program of 0.6 that took back an append ended its successor. | fixed | `a_predecessor_of_release_0_6_may_take_back_an_append` |
 | [Z54](Z54-an-unflushed-buffer-is-not-synced.md) | Bytes in a buffer round a writer are not synced. | limit | None |
 | [Z55](Z55-btrfs-refuses-an-append-to-reserved-room.md) | On a full Btrfs, an append to reserved room is refused. | limit | None |
+| [Z60](Z60-a-read-only-disk-with-no-log-kept-a-node-in-old-log.md) | A read-only disk with no log kept a node in `old_log`. | fixed | `a_node_acks_again_once_its_path_has_come_back_from_a_read_only_disk` |
+| [Z61](Z61-a-missing-mesh-directory-stopped-the-acks.md) | A missing mesh directory stopped the acks. | fixed | `a_node_needs_no_directory_that_its_path_only_enters_and_leaves` |
+| [Z62](Z62-a-second-launch-kept-the-first-out.md) | A second launch kept the first out of their directory. | fixed | `a_node_comes_back_to_a_directory_that_its_second_launch_never_left` |
+| [Z63](Z63-a-launch-got-another-directory-than-its-watch.md) | A launch got another directory than its watch. | fixed | `a_node_logs_where_its_path_leads_though_that_led_elsewhere_during_its_launch` |
+| [Z64](Z64-an-empty-home-file-made-a-copy.md) | An empty `.home` file made a member's own directory a copy. | fixed | `a_home_file_that_found_no_room_does_not_make_the_directory_a_copy` |
+| [Z65](Z65-an-upgrade-forgot-a-listed-copy.md) | An upgrade forgot a copy that 0.6 had listed. | fixed | `a_copy_that_0_6_knew_of_must_be_adopted_after_the_upgrade` |
+| [Z66](Z66-a-copy-at-a-running-nodes-path.md) | A copy at a running node's data path is an old disk. | open |  |
+| [Z67](Z67-a-copy-of-a-log-of-0.6-resumes.md) | A copy of a log of 0.6 resumes. | open |  |
+| [Z68](Z68-a-home-loses-its-numbers.md) | On some file systems a member's own directory must be adopted. | open |  |
+| [Z69](Z69-a-log-line-denied-acks-again.md) | A log line said again that a node acks nothing. | fixed | `a_node_says_when_it_may_ack_on_a_new_directory_and_never_denies_it` |
 | [Z20](Z20-devs-hint-raised-an-alarm.md) | The command that `dev` suggested raised an alarm after the README's. | fixed | `the_command_that_dev_suggests_works_after_the_readmes` |
 | [K101](K101-a-recovery-from-old-logs.md), [A08](A08-log-cut-short.md), [A17](A17-an-abandoned-founding-is-finished.md), [K03](K03-verdicts-counted-only-the-configs-seats.md), [K30](K30-giving-up-a-cell-forgot-its-revocations.md), [K104](K104-a-revocation-missed-a-cell-that-old-tools-moved-to.md), [K105](K105-a-given-up-cell-gave-a-name-a-second-volume.md), [F62](F62-a-withdrawn-revocation-blocks-a-recovery.md), [X113](X113-an-older-sqlite-added-other-digits-to-an-image.md), [A12](A12-fenced-write-stopped-a-loader.md) | Each needs a fact that no surviving party has, a compromised cell, or a wrong word from the operator. | limits | [The page of limits](../../docs/understand/limits.md) names them. |
 
