@@ -29,7 +29,7 @@ The model is `lab/models/tests/cells/names/requests.rs`: three runs, two directo
 |---|---|---|
 | A random ticket stays in its note until the register is written | A command that then fails to write its manifests can never be retried. | It stays until a manifest is written. |
 | Any command in the directory reads that note | Two tenants who run at once share the ticket, and both exit 0. | A command locks its notes, and the next one waits. |
-| A copy of the directory has the note too | The retry in each exits 0. | The note names its folder's inode. A backup that is restored into the very same folder still counts as the command. |
+| A copy of the directory has the note too | The retry in each exits 0. | The note has the inode and change time of its lock file. |
 | Only a lone cell's directory keeps a request's ticket | At level 6, `--request` wins a name that 0.5 created in that same directory. | The register keeps it for every name. |
 | A silent lone cell gives a note | Exit 0 for a name that has booted. | Exit 3. Signing with no network still works without `--new`. |
 
@@ -37,6 +37,20 @@ A random ticket could go into the register too, which would be one rule in place
 
 The simulator has five rivals race for six names in each cell during its faults, and catches both planted bugs of `Create`.
 One older test of a race proved nothing: it used the same name in each round, and the winner's exit 0 was Z5.
+
+## What the notes still gave away
+
+A second reading found three ways to exit 0 beside another holder, and real processes showed each.
+
+| Bug | Option | Verdict |
+|---|---|---|
+| [Z70](bugs/Z70-a-killed-creation-left-its-manifest-and-its-note.md): a kill between a manifest and the note's end | End the note before the first manifest | Safe, but a long list spends most of its time on manifests, and could then not be retried. |
+| | Look for the manifest in the earlier `--out` | It guesses, since the file may have been shipped and deleted. |
+| | **Note the `--out` before the first manifest** | Chosen. It costs two syncs, and only without `--request`. The timings below are from before it. |
+| [Z71](bugs/Z71-a-restored-note-counted-as-its-command.md): a restored note | The folder's inode, as first built | A restore keeps the folder, and a file system reuses inodes. |
+| | The note's time of birth | Some file systems have none, and a note is replaced. |
+| | **The change time of a lock file** | Chosen. No copy can be given one. A `chown` voids the note too, which errs on the safe side. |
+| [Z72](bugs/Z72-a-note-of-0.6-shared-its-ticket.md): 0.6's shared tickets | **A new ticket** | Chosen. Release 0.6 takes a name only after its manifests, so no retry that lacks them needs the old ticket. |
 
 ## Speed
 

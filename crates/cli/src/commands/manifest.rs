@@ -137,7 +137,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
                 signing_key: Some(&key),
                 vouched: &identities,
                 only_verifies: verifier,
-                earlier_manifests: Some(&out),
+                out: Some(&out),
                 timeout: timeout.timeout,
             };
             let volumes = match new {

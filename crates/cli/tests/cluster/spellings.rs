@@ -86,6 +86,19 @@ fn an_older_program_keeps_its_name_and_gets_no_twin() {
     operator(&mesh, "order set-program vault --volume keys --yes").fails(2, "looks like");
 }
 
+/// Release 0.1's register has no programs.
+#[test]
+fn an_older_program_that_only_its_volume_shows_is_still_signed() {
+    let (mesh, program) = (one_cell(), "caf\u{e9}");
+    let lineage = mesh.local.charters()[0].body.rules.lineage();
+    let entry = RegisterEntry::new(Home { born_in: lineage, kept_by: lineage });
+    Register::update(&mesh.dir, |register| register.set("keys", entry)).unwrap();
+    sign(&mesh, program, "--volume keys").fails(2, "ASCII");
+    sign_as_earlier(&mesh, program, "keys");
+    launch(&mesh, "keys").put("attempts", "0");
+    sign(&mesh, program, "--volume keys").ok();
+}
+
 #[test]
 fn a_volume_that_was_created_in_another_form_keeps_its_name_and_gets_no_twin() {
     let mesh = one_cell();

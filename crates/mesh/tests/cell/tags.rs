@@ -87,6 +87,9 @@ fn a_creation_takes_only_names_with_no_record_or_an_unused_one_of_its_own_reques
     for kind in [EntryStep::Begin, EntryStep::Take] {
         assert!(step(&mut cell, kind, "2", own).is_err());
     }
+    // Release 0.6 takes a name after it has written the manifest, which may have booted by then.
+    assert_eq!(step(&mut cell, EntryStep::Take, "1", used), Ok(()));
+    assert!(step(&mut cell, EntryStep::Begin, "1", used).is_err());
 }
 
 #[test]

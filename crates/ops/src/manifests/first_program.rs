@@ -9,11 +9,13 @@ use crate::records::register::Register;
 use crate::volumes::{inspect_each, reassignments, record};
 use crate::{MeshDir, orders};
 use anyhow::{Context, Result, ensure};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use tallyguard_protocol::admin::Inspection;
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::ids::ProgramId;
 use tallyguard_protocol::order::{Action, MovingVolume};
+use tallyguard_protocol::record::VolumeState;
 use tallyguard_serve::logging::say;
 
 /// The volume's cell would refuse this program.
@@ -58,6 +60,27 @@ pub(crate) fn assign(
          is wrong, keep these manifests from the hosts and run `tallyguard order set-program`"
     ));
     Ok(())
+}
+
+/// Whether one of `names`, which are to be given to `program`, has had a program already. A verifier's
+/// volume has none on record either.
+pub(super) fn has_any_had_one(
+    mesh: &MeshDir,
+    (names, program): (&[String], &str),
+    timeout: Duration,
+) -> Result<bool> {
+    let found = AtomicBool::new(false);
+    for (cell, action) in reassignments(mesh, names, program)? {
+        if let Action::SetProgram { volumes, .. } = &action {
+            inspect_each(&cell, volumes, timeout, |_, seen| {
+                let has_booted =
+                    matches!(seen.volume_state, VolumeState::Live(it) if it.counter > 0);
+                found.fetch_or(has_booted || seen.program.is_some(), Ordering::Relaxed);
+                Ok(())
+            })?;
+        }
+    }
+    Ok(found.into_inner())
 }
 
 /// Lets the cells overrule a register that has some of `names` as another program's. It may have

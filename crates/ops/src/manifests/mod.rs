@@ -106,8 +106,8 @@ pub struct Hints<'a> {
     pub vouched: &'a [CellId],
     /// The program never claims, so it need not be the volumes' own.
     pub only_verifies: bool,
-    /// Manifests here show the program of a volume that has none on record.
-    pub earlier_manifests: Option<&'a Path>,
+    /// Where the manifests go. Earlier ones there show the program of a volume that has none on record.
+    pub out: Option<&'a Path>,
     /// For a cell that has just answered, or that has to.
     pub timeout: Duration,
 }
@@ -122,7 +122,7 @@ impl Hints<'_> {
             signing_key: None,
             vouched: &[],
             only_verifies: false,
-            earlier_manifests: None,
+            out: None,
             timeout,
         }
     }
@@ -201,7 +201,7 @@ pub fn sign_programs(
     }
     let mut register = Register::read(&mesh.path)?;
     let unlisted = register.unlisted(volumes)?;
-    check_spelling_of_program(&mut register, release, volumes)?;
+    check_spelling_of_program(mesh, &mut register, release, volumes, hints)?;
     register.check_spelling_of_volumes(&unlisted)?;
     let new = match hints.newness {
         Newness::All { .. } => volumes.iter().collect(),
@@ -232,22 +232,25 @@ pub fn sign_programs(
         let (born_in, cell) = pins[home].clone();
         signer.sign(release.manifest(volume, born_in, cell))
     });
-    keep(&signed)?;
-    owner.end().map(|()| signed)
+    owner.finish(|| keep(&signed)).map(|()| signed)
 }
 
 /// Release 0.1 recorded no programs, so one of its volumes may well have a program beyond ASCII.
 fn check_spelling_of_program(
+    mesh: &MeshDir,
     register: &mut Register,
     release: &Release,
     volumes: &[String],
+    hints: Hints,
 ) -> Result<()> {
-    for volume in volumes.iter().filter(|_| !release.program.is_ascii()) {
-        if register.get(volume)?.is_some_and(|entry| entry.program.is_none()) {
-            return Ok(());
-        }
+    let Err(why) = register.check_spelling_of_program(&release.program) else { return Ok(()) };
+    if release.program.is_ascii() || !claims(release, hints) {
+        return Err(why);
     }
-    register.check_spelling_of_program(&release.program)
+    let unassigned = without_program(register, release, volumes, hints)?;
+    let is_older =
+        first_program::has_any_had_one(mesh, (&unassigned, &release.program), hints.timeout)?;
+    if is_older { Ok(()) } else { Err(why) }
 }
 
 /// Refuses a release whose manifest, for any of these volumes, could never boot.
@@ -339,7 +342,7 @@ fn check_program(
     on_record: Option<String>,
     hints: Hints,
 ) -> Result<()> {
-    let current = match (on_record, hints.earlier_manifests) {
+    let current = match (on_record, hints.out) {
         (None, Some(dir)) => earlier_program(dir, volume)?,
         (on_record, _) => on_record,
     };

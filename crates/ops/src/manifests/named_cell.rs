@@ -68,6 +68,10 @@ pub(super) fn adopt(
         if let Some((program, signed)) = program.zip(end.signed.as_ref()) {
             check_is_free(mesh, volume, signed.statement.unverified(), program)?;
         }
+        // A name beyond ASCII counts as known once it is on record, so that needs the cell's word.
+        let has_one =
+            end.signed.as_ref().is_some_and(|it| it.statement.unverified().program.is_some());
+        let program = program.filter(|name| name.is_ascii() || has_one);
         let home = Home { born_in: volume.born_in, kept_by: end.cell.rules()?.lineage() };
         let entry =
             RegisterEntry { program: program.map(String::from), ..RegisterEntry::new(home) };

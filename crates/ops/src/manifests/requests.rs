@@ -5,12 +5,15 @@
 
 use super::{Hints, Newness};
 use crate::MeshDir;
+use crate::files::document::create_dir;
 use crate::records::entering::HeldNotes;
 use crate::records::register::{Register, RegisterEntry};
 use crate::volumes::births::{NewName, NotNew};
 use anyhow::Result;
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::{self, Path};
 use std::time::Duration;
+use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::naming::{EntryTicket, Tag};
 use tallyguard_serve::logging::say;
 
@@ -27,6 +30,7 @@ pub(super) struct HeldNames<'a> {
     /// Those that the register had already, with no request id.
     registered: BTreeSet<&'a String>,
     notes: Option<HeldNotes>,
+    out: Option<&'a Path>,
     timeout: Duration,
 }
 
@@ -36,7 +40,7 @@ impl<'a> HeldNames<'a> {
         mesh: &'a MeshDir,
         volumes: &'a [String],
         unlisted: &[&'a String],
-        Hints { newness, timeout, .. }: Hints,
+        Hints { newness, out, timeout, .. }: Hints<'a>,
     ) -> Result<Self> {
         let mut it = Self {
             mesh,
@@ -46,6 +50,7 @@ impl<'a> HeldNames<'a> {
             request: None,
             registered: BTreeSet::new(),
             notes: None,
+            out,
             timeout,
         };
         match newness {
@@ -63,10 +68,10 @@ impl<'a> HeldNames<'a> {
             }
             Newness::All { request: None } => {
                 let names = it.names.clone();
-                let check = |begun: &BTreeMap<&String, _>| {
-                    it.check_register(|name| begun.contains_key(name))
-                };
-                let (notes, tickets) = HeldNotes::begin(mesh, &names, check, timeout)?;
+                let check =
+                    |begun: &BTreeSet<&String>| it.check_register(|name| begun.contains(name));
+                let (notes, tickets) =
+                    HeldNotes::begin(mesh, (&names, place(out)?), check, timeout)?;
                 (it.notes, it.tickets) = (Some(notes), tickets);
             }
         }
@@ -105,10 +110,20 @@ impl<'a> HeldNames<'a> {
         self.tickets.get(name).map(|&ticket| NewName { name, ticket, needs_proof })
     }
 
-    /// Call once the manifests are kept. The names are then new to no command but the same request.
-    pub fn end(self) -> Result<()> {
-        let others = || HeldNotes::of(self.mesh, &self.names, self.timeout);
-        self.notes.map_or_else(others, Ok)?.end(self.mesh, &self.names)
+    /// Has `keep` store the manifests. The names are then new to no command but the same request. If it
+    /// is cut off, some may be stored, so only a command that would replace those counts as a retry.
+    pub fn finish(self, keep: impl FnOnce() -> Result<()>) -> Result<()> {
+        let notes = match self.notes {
+            Some(notes) => {
+                // A retry may still put right a directory that cannot be made.
+                self.out.map(create_dir).transpose()?;
+                notes
+            }
+            None => HeldNotes::of(self.mesh, &self.names, self.timeout)?,
+        };
+        let notes = notes.narrow_to(self.mesh, &self.names, place(self.out)?)?;
+        keep()?;
+        notes.end(self.mesh, &self.names)
     }
 
     /// Returns `why`. If that shows a name to be another command's, no note of it is left to pile up.
@@ -120,4 +135,11 @@ impl<'a> HeldNames<'a> {
         }
         why
     }
+}
+
+/// Stands for where a command puts its manifests.
+fn place(out: Option<&Path>) -> Result<Hash> {
+    let out = out.map(path::absolute).transpose()?.unwrap_or_default();
+    let parts = Vec::from_iter(out.iter().map(|part| part.as_encoded_bytes()));
+    Ok(Hash::of("tallyguard place of manifests", &parts))
 }

@@ -72,6 +72,20 @@ fn a_cell_of_0_6_gives_each_name_to_one_request() {
 }
 
 #[test]
+fn a_note_of_0_6_gives_away_no_name_that_another_directory_has_finished() {
+    let Some(mut operator) = two_cells_of_0_6() else { return };
+    // Every directory works out one ticket for all but the last name of a list.
+    let list = "--volume $last";
+    operator.shell(&format!(
+        "rename b; last=$name; rename a; create $old /proc/manifests {list} 2>&1 || test $? = 1
+        create $old manifests {list} --mesh other"
+    ));
+    assert_is_refused(&mut operator, "");
+    operator.shell(&format!("rename copied; {CUT_OFF}; cp -r mesh copy; create $today manifests"));
+    assert_is_refused(&mut operator, "--mesh copy");
+}
+
+#[test]
 fn limit_below_level_7_a_name_with_no_ticket_is_new_to_another_directory() {
     let Some(mut operator) = two_cells_of_0_6() else { return };
     // Signing them in the plain way leaves them as release 0.5 leaves every name.

@@ -1,13 +1,15 @@
 //! `--new` exits 0 for one command and its retries: the rules of `journal/request-ids.md`.
 //!
-//! Three runs want one name, each in either mesh directory, and with a request id or none. Any may be
-//! killed at any step. A manifest may boot as soon as it is written.
+//! Three runs want one name, each in either mesh directory, and with a request id or none. One with
+//! none has either of two places for its manifest. Any may be killed at any step. A manifest may boot as
+//! soon as it is written.
 
 use crate::breaks;
 use tallyguard_models::{Model, NOBODY, Outcome, Step, search, step};
 use {Bug::*, Hazard::*};
 
 const SHARED: &str = "a run gets a manifest for a name that another command has created";
+const TWO_PLACES: &str = "commands with no request id leave manifests in two places";
 const NOT_EMPTY: &str = "a run gets a manifest for a volume that had booted before it began";
 const RETRY_REFUSED: &str = "a retry is refused, though no other command has run";
 
@@ -15,6 +17,7 @@ const RETRY_REFUSED: &str = "a retry is refused, though no other command has run
 enum Hazard {
     LoneCell,
     SecondDirectory,
+    SecondPlace,
     StartsAtLevel6,
     /// Release 0.5 enters the name with no ticket.
     OldTools,
@@ -26,6 +29,7 @@ enum Bug {
     NotesAreNotLocked,
     CopiedNotesCount,
     NoteEndsWithTheRegister,
+    NoteServesAnyPlace,
     RegisterIsCheckedOnce,
     Level6IsTakenForProof,
     NoBegin,
@@ -53,6 +57,8 @@ struct Directory {
     /// With the request that created the name, if it had one.
     registered: Option<Option<u8>>,
     note: Option<Ticket>,
+    /// Where the note's command may have left a manifest.
+    place: Option<u8>,
 }
 
 #[derive(Clone, Copy, PartialEq, Hash)]
@@ -61,6 +67,7 @@ enum Next {
     FirstEntry,
     SecondEntry,
     Register,
+    Narrow,
     Sign,
     End,
 }
@@ -69,6 +76,7 @@ enum Next {
 struct Run {
     directory: usize,
     request: Option<u8>,
+    place: u8,
     ticket: Ticket,
     /// The register had the name, with no request.
     was_registered: bool,
@@ -89,6 +97,8 @@ struct Creations {
     first: Option<Result<u8, usize>>,
     has_rivals: bool,
     has_manifest: bool,
+    /// Where a run with no request has left a manifest.
+    used_place: Option<u8>,
     /// The request of a command that has exited 0, if it had one.
     creator: Option<Option<u8>>,
     harm: Option<&'static str>,
@@ -116,10 +126,12 @@ impl Creations {
         }
     }
 
-    fn start(&mut self, directory: usize, request: Option<u8>) {
-        let (me, here, command) =
+    fn start(&mut self, directory: usize, request: Option<u8>, place: u8) {
+        let (me, mut here, command) =
             (self.started, self.directories[directory], request.ok_or(directory));
         self.started += 1;
+        here.note.take_if(|_| here.place.is_some_and(|it| it != place));
+        self.has_rivals |= place != 0;
         self.has_rivals |= *self.first.get_or_insert(command) != command;
         self.has_rivals |= request.is_none() && self.runs.iter().any(Option::is_some);
         let is_lone = self.may(LoneCell);
@@ -133,7 +145,8 @@ impl Creations {
             _ => Next::FirstEntry,
         };
         let began_after_the_boot = self.row == Row::Used;
-        let run = Run { directory, request, ticket, was_registered, began_after_the_boot, next };
+        let run =
+            Run { directory, request, place, ticket, was_registered, began_after_the_boot, next };
         let lacks_proof = was_registered && request.is_some() && next == Next::FirstEntry;
         if next != Next::Sign
             && (!self.register_allows(run)
@@ -197,12 +210,21 @@ impl Creations {
                 let here = &mut self.directories[run.directory];
                 here.registered = Some(here.registered.flatten().or(run.request));
                 here.note.take_if(|_| ends_note);
+                Next::Narrow
+            }
+            Next::Narrow => {
+                if run.request.is_none() && !self.has(NoteServesAnyPlace) {
+                    self.directories[run.directory].place = Some(run.place);
+                }
                 Next::Sign
             }
             Next::Sign => {
                 self.has_manifest = true;
                 let harm = run.began_after_the_boot.then_some(NOT_EMPTY);
                 self.harm = harm.or(self.is_anothers(run.request).then_some(SHARED));
+                if run.request.is_none() && *self.used_place.get_or_insert(run.place) != run.place {
+                    self.harm.get_or_insert(TWO_PLACES);
+                }
                 Next::End
             }
             Next::End => {
@@ -245,16 +267,18 @@ impl Model for Creations {
     fn steps(&self, out: &mut Steps) {
         self.change_the_world(out);
         for directory in 0..1 + usize::from(self.may(SecondDirectory)) {
-            for (what, request) in [
-                ("starts in", None),
-                ("has request 1, in", Some(1)),
-                ("has request 2, in", Some(2)),
+            for (what, request, place) in [
+                ("starts in", None, 0),
+                ("has another place, in", None, 1),
+                ("has request 1, in", Some(1), 0),
+                ("has request 2, in", Some(2), 0),
             ] {
                 if self.started < self.runs.len()
+                    && (place == 0 || self.may(SecondPlace))
                     && !(request.is_none() && self.holds_a_note(directory))
                 {
                     let name = (self.started as u8, what, directory as u8);
-                    step(out, self, name, |w| w.start(directory, request));
+                    step(out, self, name, |w| w.start(directory, request, place));
                 }
             }
         }
@@ -264,6 +288,7 @@ impl Model for Creations {
                 Next::FirstEntry => "sends its first entry",
                 Next::SecondEntry => "sends its second entry",
                 Next::Register => "writes the register",
+                Next::Narrow => "notes its place",
                 Next::Sign => "writes its manifest",
                 Next::End => "exits 0",
             };
@@ -293,7 +318,8 @@ const UPGRADE: &[Hazard] = &[SecondDirectory, StartsAtLevel6];
 fn a_name_goes_to_one_command_and_its_retries() {
     run(&[SecondDirectory, OldTools], &[]).expect(None);
     run(UPGRADE, &[]).expect(None);
-    run(&[LoneCell], &[]).expect(None);
+    run(&[LoneCell, SecondPlace], &[]).expect(None);
+    run(&[SecondDirectory, SecondPlace], &[]).expect(None);
 }
 
 #[test]
@@ -302,6 +328,7 @@ fn each_rule_is_needed() {
     breaks(run(&[], &[NotesAreNotLocked]), SHARED, "starts in");
     breaks(run(&[SecondDirectory], &[CopiedNotesCount]), SHARED, "is copied over");
     breaks(run(&[], &[NoteEndsWithTheRegister]), RETRY_REFUSED, "is killed");
+    breaks(run(&[SecondPlace], &[NoteServesAnyPlace]), TWO_PLACES, "is killed");
     breaks(run(&[LoneCell], &[RegisterIsCheckedOnce]), SHARED, "writes the register");
     breaks(run(UPGRADE, &[NoBegin]), NOT_EMPTY, "the volume boots");
     breaks(run(UPGRADE, &[BeginComesFirst]), RETRY_REFUSED, "the cell reaches level 7");

@@ -92,6 +92,60 @@ fn a_command_that_was_cut_off_is_finished_once_in_its_own_directory() {
 }
 
 #[test]
+fn a_restored_backup_does_not_let_a_finished_command_run_again() {
+    for set_up in [lone_cell, two_cells] {
+        let operator = &mut set_up();
+        cut_off(operator, "");
+        operator.shell("cp -a mesh backup; tenant first; cp -a backup/. mesh");
+        assert_is_refused(operator, "");
+    }
+}
+
+#[test]
+fn a_command_that_may_have_left_a_manifest_is_finished_only_in_that_place() {
+    for set_up in [lone_cell, two_cells] {
+        let operator = &mut set_up();
+        // The last manifest cannot be written.
+        let both = "--volume $last";
+        operator.shell("last=$(tallyguard volume name other); mkdir -p first/$last.manifest");
+        fails(operator, &format!("tenant first {both}"), 1, "cannot write");
+        operator.shell("test -f first/$logins.manifest");
+        assert_is_refused(operator, "");
+        operator.shell(&format!("rmdir first/$last.manifest; tenant $PWD/first/ {both}"));
+
+        // So is a command that signs the names in the plain way.
+        operator.shell("rename a; last=$(tallyguard volume name b)");
+        cut_off(operator, both);
+        operator.shell("mkdir -p manifests/$last.manifest");
+        fails(operator, &format!("sign {both}"), 1, "cannot write");
+        assert_is_refused(operator, "");
+    }
+}
+
+/// A retry and a second tenant send the same words.
+#[test]
+fn limit_with_no_request_the_next_command_counts_as_the_retry_of_a_failed_one() {
+    let mut operator = two_cells();
+    cut_off(&mut operator, "");
+    assert_says(&operator.shell("tenant second"), &["signed 1 manifest"]);
+    assert_is_refused(&mut operator, "");
+}
+
+#[test]
+fn a_volume_that_a_verifier_created_admits_no_new_program_beyond_ascii() {
+    let mut operator = two_cells();
+    operator.shell("name_in second; sign --new --verifier");
+    let name = "\u{43a}v";
+    for flags in ["", "--verifier", &format!("--cell second {LAPTOP}")] {
+        let sign = format!(
+            r#"tallyguard manifest program --name {name} --image "$(command -v tallyguard)" {flags} \
+              --security-version 1 --volume $logins --out refused -- enclave kv"#
+        );
+        fails(&mut operator, &sign, 2, "ASCII");
+    }
+}
+
+#[test]
 fn of_commands_that_race_for_a_name_one_gets_a_manifest() {
     for (set_up, others) in [(lone_cell as fn() -> _, "mesh"), (two_cells, "old")] {
         let mut operator = set_up();
