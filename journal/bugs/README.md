@@ -73,6 +73,11 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z67](Z67-a-copy-of-a-log-of-0.6-resumes.md) | A copy of a log of 0.6 resumes. | open |  |
 | [Z68](Z68-a-home-loses-its-numbers.md) | On some file systems a member's own directory must be adopted. | open |  |
 | [Z69](Z69-a-log-line-denied-acks-again.md) | A log line said again that a node acks nothing. | fixed | `a_node_says_when_it_may_ack_on_a_new_directory_and_never_denies_it` |
+| [Z70](Z70-a-killed-creation-left-its-manifest-and-its-note.md) | A killed `--new` left its manifest, and its name passed for new. | fixed; a limit with the same `--out` | `a_command_that_may_have_left_a_manifest_is_finished_only_in_that_place` |
+| [Z71](Z71-a-restored-note-counted-as-its-command.md) | A restored backup let a finished `--new` run again. | fixed | `a_restored_backup_does_not_let_a_finished_command_run_again` |
+| [Z72](Z72-a-note-of-0.6-shared-its-ticket.md) | A note of 0.6 gave away a name that another directory had finished. | fixed | `a_note_of_0_6_gives_away_no_name_that_another_directory_has_finished` |
+| [Z73](Z73-a-verifiers-volume-admitted-any-program-name.md) | A verifier's volume admitted a new program beyond ASCII. | fixed | `a_volume_that_a_verifier_created_admits_no_new_program_beyond_ascii` |
+| [Z74](Z74-a-recovery-takes-a-new-zone-beyond-ascii.md) | A recovery takes a new zone beyond ASCII. | open | |
 | [Z20](Z20-devs-hint-raised-an-alarm.md) | The command that `dev` suggested raised an alarm after the README's. | fixed | `the_command_that_dev_suggests_works_after_the_readmes` |
 | [K101](K101-a-recovery-from-old-logs.md), [A08](A08-log-cut-short.md), [A17](A17-an-abandoned-founding-is-finished.md), [K03](K03-verdicts-counted-only-the-configs-seats.md), [K30](K30-giving-up-a-cell-forgot-its-revocations.md), [K104](K104-a-revocation-missed-a-cell-that-old-tools-moved-to.md), [K105](K105-a-given-up-cell-gave-a-name-a-second-volume.md), [F62](F62-a-withdrawn-revocation-blocks-a-recovery.md), [X113](X113-an-older-sqlite-added-other-digits-to-an-image.md), [A12](A12-fenced-write-stopped-a-loader.md) | Each needs a fact that no surviving party has, a compromised cell, or a wrong word from the operator. | limits | [The page of limits](../../docs/understand/limits.md) names them. |
 
