@@ -13,6 +13,7 @@ use tallyguard_protocol::ids::{Digest, Hash};
 
 pub(crate) struct Reader {
     file: FileName,
+    header: [u8; HEADER_LEN],
     cipher: Cipher,
     buffer: Wiped,
     /// How much of the buffer has been opened.
@@ -32,6 +33,7 @@ struct ReadHashes {
 
 /// A place between two blocks of a file, from which another [`Reader`] can go on.
 pub(crate) struct Bookmark {
+    header: [u8; HEADER_LEN],
     blocks: u64,
     hashes: Box<ReadHashes>,
 }
@@ -65,7 +67,8 @@ impl Reader {
             scanner.next_record(&mut &header[..])?;
             hashes.chained = Some((scanner, digest));
         }
-        Ok(Some((Self { file, cipher, buffer: Wiped::default(), opened: 0, hashes }, digest)))
+        let (header, buffer) = (*header, Wiped::default());
+        Ok(Some((Self { file, header, cipher, buffer, opened: 0, hashes }, digest)))
     }
 
     /// Where in the file the last block that was opened ends.
@@ -94,12 +97,19 @@ impl Reader {
     }
 
     pub fn bookmark(&self) -> Bookmark {
-        Bookmark { blocks: self.cipher.blocks, hashes: self.hashes.clone() }
+        Bookmark { header: self.header, blocks: self.cipher.blocks, hashes: self.hashes.clone() }
     }
 
     /// Call it before anything is fed.
-    pub fn skip_to(&mut self, Bookmark { blocks, hashes }: Bookmark) {
+    ///
+    /// It fails under another header than the bookmark's digest covers. The header picks the key, and one
+    /// ciphertext can have the right tag under two keys, with two plaintexts.
+    pub fn skip_to(&mut self, Bookmark { header, blocks, hashes }: Bookmark) -> Result<(), Damage> {
+        if header != self.header {
+            return Err(Damage::Unsealed);
+        }
         (self.cipher.blocks, self.hashes) = (blocks, hashes);
+        Ok(())
     }
 
     /// Takes the file's next bytes.

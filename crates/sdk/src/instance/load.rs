@@ -233,7 +233,8 @@ impl Loader {
             Ok(Some((mut reader, _))) if Some(file) == self.kept_log => {
                 let Loaded { sources, end, .. } = &mut self.replay.loaded;
                 sources.pop();
-                reader.skip_to(end.take().expect("a state with a log ends in it").1);
+                let (_, bookmark) = end.take().expect("a state with a log ends in it");
+                reader.skip_to(bookmark).map_err(|damage| corrupt(file, damage))?;
                 self.read(ReadPurpose::Log(Cursor::new(file, reader), to))
             }
             Ok(Some((reader, _))) if from == self.replay.reached => {

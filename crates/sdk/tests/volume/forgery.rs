@@ -51,6 +51,40 @@ fn seal(rig: &Rig, like: &[u8], file: FileName, digest: Digest, blocks: &[[&[u8]
     seal_blocks(rig, &like[..40], file, &[&[[&digest.0[..], &[]]], blocks].concat())
 }
 
+/// AES-GCM does not bind a block to its key. For the one-record log `genuine`, this returns a header with
+/// another salt, and a value for `key` whose record will have the right tag under both headers.
+pub fn two_faced(rig: &Rig, log: FileName, genuine: &[u8], key: &str) -> (Vec<u8>, String) {
+    let (acked, other) = (rig.head().counter, block::preamble(&[9; 32]));
+    let (clear, _) = Clear { counter: acked + 1, acked: Some(acked), inventory: None }.encode();
+    let second_record = |like: &[u8], plaintext: &[u8]| {
+        let file = seal(rig, like, log, Digest::EMPTY, &[[&[], &[]], [&clear, plaintext]]);
+        let (rest, tag) = file.split_last_chunk().unwrap();
+        (rest[rest.len() - plaintext.len()..].to_vec(), u128::from_le_bytes(*tag))
+    };
+    let text = |bits: &[bool]| String::from_iter(bits.iter().map(|&bit| ['0', '1'][bit as usize]));
+    let tags_differ_by = |bits: &[bool]| {
+        let (ciphertext, tag) = second_record(genuine, &entry(key, &text(bits)));
+        tag ^ second_record(&other, &second_record(&other, &ciphertext).0).1
+    };
+    // That is affine in the bits, so Gaussian elimination finds where it is zero.
+    const BITS: usize = 256;
+    let at_zero = tags_differ_by(&[false; BITS]);
+    let reduce = |basis: &[(u128, [bool; BITS])], row: (u128, [bool; BITS])| {
+        basis.iter().fold(row, |(sum, bits), (pivot, its)| match sum ^ pivot < sum {
+            true => (sum ^ pivot, std::array::from_fn(|at| bits[at] ^ its[at])),
+            false => (sum, bits),
+        })
+    };
+    let mut basis = Vec::new();
+    for bit in 0..BITS {
+        let bits = std::array::from_fn(|at| at == bit);
+        basis.push(reduce(&basis, (tags_differ_by(&bits) ^ at_zero, bits)));
+    }
+    let (_, bits) = reduce(&basis, (at_zero, [false; BITS]));
+    assert_eq!(tags_differ_by(&bits), 0);
+    (seal(rig, &other, log, Digest::EMPTY, &[]), text(&bits))
+}
+
 /// The clear part of a launch's first record.
 fn clear_part(counter: u64, inventory: Inventory) -> Vec<u8> {
     let (fixed, inventory) = Clear { counter, acked: None, inventory: Some(inventory) }.encode();

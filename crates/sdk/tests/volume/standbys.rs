@@ -1,5 +1,6 @@
 //! A standby keeps up without disturbing the owner, and takes over with exactly the acked state.
 
+use crate::forgery::two_faced;
 use crate::rig::{Content, Event, OPTIONS, Rig, VOLUME};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -114,6 +115,27 @@ fn it_serves_nothing_and_leaves_the_owner_alone_until_it_is_promoted() {
         assert_eq!(pair.rig.content(pair.owner), Err(Error::Fenced));
         pair.assert_bootable();
     }
+}
+
+/// The host has the sealing key, as from a retired release, and a client's say in one value.
+#[test]
+fn it_opens_no_record_under_another_header_than_the_head_covers() {
+    let mut pair = Pair::new(0);
+    pair.write(0, 1);
+    pair.look();
+    let (log, genuine) = pair.rig.files(0).0.pop_first().unwrap();
+    let (forged, value) = two_faced(&pair.rig, log, &genuine, "1");
+    pair.rig.put(pair.owner, "1", &value).unwrap();
+    pair.acked.insert("1".into(), value.into());
+
+    let show = |pair: &mut Pair, header: &[u8]| {
+        pair.rig.disks[0].visible.0.get_mut(&log).unwrap()[..header.len()].copy_from_slice(header);
+    };
+    show(&mut pair, &forged);
+    pair.look();
+    show(&mut pair, &genuine[..forged.len()]);
+    assert_eq!(pair.promote(), Err(Code::Corrupt));
+    assert!(pair.rig.content(pair.owner).unwrap() == pair.acked);
 }
 
 #[test]
