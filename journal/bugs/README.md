@@ -78,6 +78,8 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z72](Z72-a-note-of-0.6-shared-its-ticket.md) | A note of 0.6 gave away a name that another directory had finished. | fixed | `a_note_of_0_6_gives_away_no_name_that_another_directory_has_finished` |
 | [Z73](Z73-a-verifiers-volume-admitted-any-program-name.md) | A verifier's volume admitted a new program beyond ASCII. | fixed | `a_volume_that_a_verifier_created_admits_no_new_program_beyond_ascii` |
 | [Z74](Z74-a-recovery-takes-a-new-zone-beyond-ascii.md) | A recovery takes a new zone beyond ASCII. | open | |
+| [Z90](Z90-a-standby-opened-records-under-another-header.md) | A standby opened records under another header than the head covers. | fixed | `it_opens_no_record_under_another_header_than_the_head_covers` |
+| [Z91](Z91-inventories-use-up-the-room-for-deletions.md) | Inventories use up the room for deletions sooner. | open | |
 | [Z20](Z20-devs-hint-raised-an-alarm.md) | The command that `dev` suggested raised an alarm after the README's. | fixed | `the_command_that_dev_suggests_works_after_the_readmes` |
 | [K101](K101-a-recovery-from-old-logs.md), [A08](A08-log-cut-short.md), [A17](A17-an-abandoned-founding-is-finished.md), [K03](K03-verdicts-counted-only-the-configs-seats.md), [K30](K30-giving-up-a-cell-forgot-its-revocations.md), [K104](K104-a-revocation-missed-a-cell-that-old-tools-moved-to.md), [K105](K105-a-given-up-cell-gave-a-name-a-second-volume.md), [F62](F62-a-withdrawn-revocation-blocks-a-recovery.md), [X113](X113-an-older-sqlite-added-other-digits-to-an-image.md), [A12](A12-fenced-write-stopped-a-loader.md) | Each needs a fact that no surviving party has, a compromised cell, or a wrong word from the operator. | limits | [The page of limits](../../docs/understand/limits.md) names them. |
 
