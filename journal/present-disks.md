@@ -36,8 +36,17 @@ The node never judges a late log. It leaves the successor and offers the log, an
 `crates/succession/tests/unfinished_model/late_disks.rs` runs every first plan of three seats through the real rules, and then mounts each true disk, before and after the plan is sent. Without rule 2, or without rule 3, it finds a loss.
 In the simulator, a disk that seemed empty may turn up under a signed plan, and the planted bug `UnreadLogIsIgnored` is caught. The simulator does not run the tools' weighing of late logs, so only the model and the cluster tests cover rules 3 and 4.
 
+## What a second reading found
+
+- The rules weighed only the old identity's logs. A late disk that held just a successor's files changed nothing, though a fresh plan would have been refused ([Z80](bugs/Z80-a-late-disk-with-a-successors-logs-stopped-nothing.md)).
+  Such files now stop the plan. They leave no objection before the confirmation, because an objection has every later plan wait for an old log that the seat never had.
+- Rule 3 believed a founder that ran, though it could not follow its path ([Z81](bugs/Z81-a-founder-that-could-not-follow-counted-as-heard.md)).
+- Rule 3 let a seat with an intact log be silent. Beside damaged logs, that log may be an old copy that nothing exposes, so a plan that rests on damage now waits for every seat ([Z82](bugs/Z82-a-plan-on-damage-hurried-past-a-reading-node.md)).
+
+A veto by the node would add little to these. Before the confirmation the tools stop, and after it the writes are lost whether or not the successor is activated.
+
 ## What remains
 
-- After a quorum's confirmation the cell cannot go back, so a disk that turns up then is only reported.
+- After a quorum's confirmation the cell cannot go back, so a disk that turns up then is only reported. If its node stays silent, `--accept-damage` passes at its first run ([Z83](bugs/Z83-accept-damage-passes-a-silent-seat-at-once.md)).
 - A disk that is mounted in the last fraction of a second before the activation counts as mounted after it.
-- If an old copy that looks intact is replaced by the true disk, no step waits while the node reads that. The plan then rests on equally old disks, which is a stated limit.
+- If a majority of the logs look intact and one is replaced by the true disk, no step waits while the node reads that. The plan then rests on equally old disks, which is a stated limit.

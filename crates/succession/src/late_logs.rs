@@ -7,7 +7,7 @@ use crate::seat_offer::SeatOffer;
 use std::collections::{BTreeMap, BTreeSet};
 use tallyguard_protocol::cell::Seat;
 use tallyguard_protocol::founding::{
-    LogEnd, LogSummary, ReadLog, check_intact_logs_suffice, damage_to, is_shut_out,
+    LaterIdentity, LogEnd, LogSummary, ReadLog, check_intact_logs_suffice, damage_to, is_shut_out,
 };
 use tallyguard_protocol::ids::{CellId, Hash, MachineTag, MemberId, SeatId};
 
@@ -66,6 +66,39 @@ impl CellDirectory {
         };
         offers.iter().filter_map(|offer| Some((offer.seat, weigh(offer)?))).collect()
     }
+
+    /// The other successors whose files have turned up on a seat since it made its offer to `plan`,
+    /// and that could have had the plan refused. Its activation would delete those files.
+    ///
+    /// Under a waiver any of them may have served. Otherwise it takes one that began with more.
+    pub fn late_successors(
+        &self,
+        plan: &Proposal,
+        offers: &[SeatOffer],
+        named: &BTreeSet<SeatId>,
+    ) -> Vec<(SeatId, LaterIdentity)> {
+        let began_with_more = |later: &LaterIdentity| {
+            let sent = self.sent.iter().filter(|it| later.is(it.id()));
+            let mut plans = sent.filter_map(|it| self.sent_plan(it.id()));
+            plans.any(|it| plan.is_outdone_by(&it.read_logs()))
+        };
+        let matters = |later: &&LaterIdentity| {
+            !later.is(plan.charter.id()) && (plan.charter.has_waiver() || began_with_more(later))
+        };
+        let mut late = Vec::new();
+        for offer in offers.iter().filter(|it| !named.contains(&it.seat)) {
+            let mut weighed = plan.offers.iter();
+            let Some(earlier) = weighed
+                .find(|it| MachineTag::new(it.token.unverified().machine) == offer.machine())
+            else {
+                continue;
+            };
+            let is_new = |it: &&LaterIdentity| !earlier.statement.unverified().later.contains(it);
+            let news = offer.offer().later.iter().filter(is_new).filter(matters);
+            late.extend(news.map(|&later| (offer.seat, later)));
+        }
+        late
+    }
 }
 
 impl Proposal {
@@ -79,7 +112,8 @@ impl Proposal {
     ///
     /// A recovery node stops when a log turns up on its disk, and is silent until it has read that.
     /// So a seat that gave the plan no intact log must make a new offer, or show that the launch
-    /// which made the last one still `runs`.
+    /// which made the last one still `runs`. So must every seat if the plan rests on damage, since
+    /// a log that looks intact may then be an old copy, or have been joined by another seat's.
     pub fn unheard_seats(
         &self,
         offers: &[SeatOffer],
@@ -90,7 +124,7 @@ impl Proposal {
         else {
             return Vec::new();
         };
-        let read = self.read_logs();
+        let (read, is_sound) = (self.read_logs(), !self.rests_on_damage(&[]));
         let gave_its_log = |seat: &Seat| {
             let is_intact = |&log: &ReadLog| damage_to(log, &read).is_none();
             read.iter().filter(|(it, _)| it.machine == seat.machine).any(is_intact)
@@ -101,7 +135,8 @@ impl Proposal {
             offers.iter().any(|it| it.seat == seat.id)
                 || launches.all(|it| it.machine != seat.machine || runs(it.key.member_id()))
         };
-        let seats = records.seats_not_left_out().filter(|it| !gave_its_log(it) && !is_heard(it));
+        let is_awaited = |seat: &&Seat| !(is_sound && gave_its_log(seat) || is_heard(seat));
+        let seats = records.seats_not_left_out().filter(is_awaited);
         seats.map(|seat| seat.id).collect()
     }
 
@@ -126,10 +161,14 @@ impl Proposal {
     /// plan's intact logs no majority.
     pub(crate) fn is_outdone_by(&self, logs: &[ReadLog]) -> bool {
         let read = self.read_logs();
-        let mut vacant = self.succeeds.iter().map(|old| old.vacant_members());
-        let rests_on_damage = vacant.any(|it| check_intact_logs_suffice(&read, logs, &it).is_err());
         logs.iter().any(|&log| !is_among(log, &read))
-            && (rests_on_damage || self.lacks_what_committed(logs))
+            && (self.rests_on_damage(logs) || self.lacks_what_committed(logs))
+    }
+
+    /// Whether its intact logs are no majority, once the notes in the `witnesses` are counted.
+    fn rests_on_damage(&self, witnesses: &[ReadLog]) -> bool {
+        let mut vacant = self.succeeds.iter().map(|old| old.vacant_members());
+        vacant.any(|it| check_intact_logs_suffice(&self.read_logs(), witnesses, &it).is_err())
     }
 
     pub(crate) fn lacks_what_committed(&self, logs: &[ReadLog]) -> bool {

@@ -14,7 +14,8 @@ fn every_limit_names_a_test_that_exists_and_is_not_expected_to_fail() {
         wrong.extend(limit.lines().next().filter(|_| tests.is_empty()));
         for (name, rest) in tests {
             let code = read(&page.with_file_name(rest.split_once(')').unwrap().0));
-            wrong.extend((!code.contains(&format!("#[test]\nfn {name}()"))).then_some(name));
+            let openings = [format!("#[test]\nfn {name}()"), format!("\ndef {name}(")];
+            wrong.extend((!openings.iter().any(|it| code.contains(it))).then_some(name));
         }
     }
     assert!(wrong.is_empty(), "these have no plain test: {wrong:#?}");

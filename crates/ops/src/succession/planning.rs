@@ -15,6 +15,7 @@ use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, unavailable};
 use anyhow::{Result, bail};
 use serde::Serialize;
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tallyguard_protocol::cell::Seat;
 use tallyguard_protocol::founding::{DraftError, LogEnd, LogPosition, LogSummary, VerifiedCharter};
@@ -172,7 +173,8 @@ pub fn redraft(cell: &Cell, mut asked: PlanOptions, timeout: Duration) -> Result
     let on_offer = directory.late_logs(proposal, &offers, &asked.without);
     let mut late = objectors(cell, &directory, proposal, &on_offer)?;
     late.retain(|seat| !on_offer.contains_key(seat));
-    late.extend(on_offer.keys());
+    let successors = directory.late_successors(proposal, &offers, &asked.without);
+    late.extend(BTreeSet::from_iter(on_offer.keys().chain(successors.iter().map(|it| &it.0))));
     if late.is_empty()
         && asked.seats == records.seats
         && has_only_owed_floors(&directory, proposal)?
@@ -187,7 +189,9 @@ pub fn redraft(cell: &Cell, mut asked: PlanOptions, timeout: Duration) -> Result
     };
     asked.without.extend(records.without.iter().filter(stays_out));
     asked.cleared.extend(&proposal.cleared);
-    asked.abandon.extend(&records.abandoned);
+    // The plan may have given one up only because its files were not there.
+    let stays_abandoned = |id: &&CellId| successors.iter().all(|(_, later)| !later.is(**id));
+    asked.abandon.extend(records.abandoned.iter().filter(stays_abandoned));
     asked.waiver |= proposal.charter.has_waiver();
     let survey = survey(cell, &directory, old, &asked, timeout);
     survey.keep_objections(cell)?;

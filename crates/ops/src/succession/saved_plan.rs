@@ -11,7 +11,7 @@ use crate::waiting::retry;
 use crate::{MeshDir, Unavailable, unavailable};
 use anyhow::{Result, bail};
 use std::cell::LazyCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallyguard_protocol::cell::Seat;
 use tallyguard_protocol::founding::{OperatorRecords, VerifiedCharter};
@@ -112,8 +112,8 @@ pub(super) fn check(
                 false => "run `tallyguard recover` with --without for that seat",
             };
             return Err(unavailable!(
-                "{unheard}. Start `tallyguard node --start recover` there, unless it is reading its \
-                 disk, and run this again. Only if a seat's disk is gone, {way_on}"
+                "{unheard}. Mend what each node logs, or start `tallyguard node --start recover` there \
+                 unless it is reading its disk, and run this again. Only if a seat's disk is gone, {way_on}"
             ));
         }
     };
@@ -130,13 +130,21 @@ fn late_seats(
 ) -> Result<Vec<SeatId>> {
     let (plan, without) = (saved.proposal, &saved.records.without);
     let offers = present_offers(cell, saved.old, seats, without);
-    let late = objectors(cell, directory, plan, &directory.late_logs(plan, &offers, without))?;
+    let mut on_offer = directory.late_logs(plan, &offers, without);
+    let successors = directory.late_successors(plan, &offers, without);
+    let successors = successors.iter().map(|&(seat, _)| seat);
+    // Until then a new plan weighs those files, and an objection would have it wait for an old log.
+    if directory.is_confirmed(plan.charter.id()) {
+        on_offer.extend(successors.clone().map(|seat| (seat, LateLog::MayKeepMore)));
+    }
+    let late = objectors(cell, directory, plan, &on_offer)?.into_iter().chain(successors);
+    let late = Vec::from_iter(BTreeSet::from_iter(late));
     let statuses = LazyCell::new(|| Statuses::ask_even_if_slow(cell));
-    let unheard = plan.unheard_seats(&offers, |launch| statuses.runs(launch));
+    let unheard = plan.unheard_seats(&offers, |launch| statuses.runs_on_its_disk(launch));
     if late.is_empty() && !unheard.is_empty() {
         return Err(unavailable!(
-            "seats {unheard:?} gave the plan no intact log, and their recovery nodes have stopped \
-             since, as they do when a log turns up"
+            "seats {unheard:?} may hold logs that the plan has not read, since their recovery nodes \
+             have stopped, as they do when a log turns up, or cannot follow their data paths"
         ));
     }
     Ok(late)

@@ -6,7 +6,8 @@ use crate::support::{Local, Signal, TIMEOUT, Written, copy_files, eventually, fr
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use std::fs;
 use std::path::{Path, PathBuf};
-use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::disk::DiskFault;
+use tallyguard_protocol::ids::{CellId, MemberId};
 
 /// Every recovery node runs. Only seat 2 has all acked writes, and its disk is not mounted.
 fn with_a_disk_aside() -> (Local, Vec<Written>, PathBuf) {
@@ -112,12 +113,122 @@ fn a_plan_waits_for_a_seat_that_gave_it_no_log_and_has_fallen_silent() {
     let (mesh, ..) = with_a_disk_aside();
     open_without_the_writes(&mesh);
     mesh.nodes()[2].kill();
-    let waits = "seats [2] gave the plan no intact log";
+    let waits = "seats [2] may hold logs that the plan has not read";
     mesh.operator("recover --accept-damage --timeout 0.1").fails(3, waits);
     [1, 3].into_iter().for_each(|root| drop(mesh.confirm(root).ok()));
     mesh.operator("recover apply --timeout 0.1").fails(3, waits);
     let said = mesh.operator("recover --accept-damage").ok().stderr;
     assert!(said.contains(waits), "{said}");
+}
+
+#[test]
+fn so_it_does_for_a_founder_that_cannot_follow_its_path_to_the_true_disk() {
+    let (mesh, _, aside) = with_a_disk_aside();
+    open_without_the_writes(&mesh);
+    let in_use = fs::File::open(&aside).unwrap();
+    in_use.lock().unwrap();
+    mount(&mesh, 2, &aside);
+    let fault = || mesh.nodes()[2].status(TIMEOUT).ok()?.disk;
+    eventually("it is astray", || fault().filter(|&it| it == DiskFault::Lost));
+    mesh.operator("recover --accept-damage --timeout 1").fails(3, "seats [2] may hold logs");
+
+    await_restart(&mesh, 2, || drop(in_use));
+    mesh.operator("recover --accept-damage").fails(1, "Let no holder confirm it");
+}
+
+/// Seat 2's old copy looks intact. Its node may be reading the true disk.
+#[test]
+fn a_plan_that_rests_on_damage_waits_for_a_silent_seat_though_that_gave_it_an_intact_log() {
+    let (mesh, _, old_copy) = with_two_old_disks();
+    mount(&mesh, 2, &old_copy);
+    for seat in 0..2 {
+        let files = fs::read_dir(mesh.disk(seat)).unwrap().map(|it| it.unwrap().path());
+        let mut segments = files.filter(|it| it.extension().is_some_and(|it| it == "log"));
+        segments.try_for_each(fs::remove_file).unwrap();
+    }
+    mesh.read_logs_on(0..3);
+    mesh.operator("recover").fails(1, "the logs on seats [0, 1] are damaged");
+    open_without_the_writes(&mesh);
+    mesh.nodes()[2].kill();
+    mesh.operator("recover --accept-damage --timeout 1").fails(3, "seats [2] may hold logs");
+
+    mount(&mesh, 2, &old_copy);
+    mesh.read_logs_on([2]);
+    mesh.operator("recover --accept-damage").fails(1, "Let no holder confirm it");
+}
+
+/// The acked writes are only in an unconfirmed successor's logs, on seats 0 and 1. Seat 1 has no
+/// other log, and its disk is not mounted. A plan from the old copies on seats 0 and 2 is on file.
+fn with_a_successors_disk_aside() -> (Local, Vec<Written>, PathBuf, CellId) {
+    let (mesh, written, old_copy) = with_two_old_disks();
+    let [new_disk, aside] = ["new-disk", "not-mounted"].map(|name| mesh.scratch(name));
+    [&new_disk, &aside].into_iter().try_for_each(fs::create_dir).unwrap();
+    mount(&mesh, 1, &new_disk);
+    mesh.read_logs_on(0..3);
+    mesh.operator("recover plan --accept-damage").ok();
+    let id = mesh.open_inactive().id();
+    eventually("each seat has the successor's log", || {
+        let view = mesh.nodes()[0].status(TIMEOUT).ok()?.view?;
+        (view.failures_tolerated > 0).then_some(())
+    });
+    mesh.cut_power();
+    mount(&mesh, 1, &aside);
+    mount(&mesh, 2, &old_copy);
+    mesh.read_logs_on(0..3);
+    mesh.operator("recover plan --accept-damage").ok();
+    (mesh, written, aside, id)
+}
+
+#[test]
+fn a_late_disk_with_only_a_better_successors_logs_stops_the_plan_that_would_drop_it() {
+    let (mesh, written, aside, id) = with_a_successors_disk_aside();
+    [1, 3].into_iter().for_each(|root| drop(mesh.sign_plan(root).ok()));
+    await_restart(&mesh, 1, || mount(&mesh, 1, &aside));
+    mesh.apply().fails(1, "seats [1] offer logs that the plan lacks");
+    mesh.operator("recover --accept-damage").fails(1, "No flag drops those");
+
+    mesh.operator(&format!("recover --go-on-from {id} --timeout 1")).fails(3, "has gone on to");
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+    assert_kept(&mesh, &written);
+}
+
+#[test]
+fn it_is_shown_before_the_activation_too_and_leaves_a_way_on() {
+    let (mesh, _, aside, _) = with_a_successors_disk_aside();
+    [1, 3].into_iter().for_each(|root| drop(mesh.sign_plan(root).ok()));
+    mesh.apply().fails(6, "");
+    [1, 3].into_iter().for_each(|root| drop(mesh.confirm(root).ok()));
+    await_restart(&mesh, 1, || mount(&mesh, 1, &aside));
+    mesh.operator("recover --accept-damage").fails(1, "seats [1] offer logs that the plan lacks");
+    mesh.operator("recover --accept-damage").ok();
+}
+
+#[test]
+fn a_waiver_does_not_go_back_on_a_successor_that_served_once_a_late_disk_shows_it() {
+    let mesh = three_nodes();
+    mesh.cut_power_under(load(&mesh));
+    let (parent, old_disks) = (mesh.cell().charter().unwrap(), mesh.copy_disks());
+    mesh.copy_directory();
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+    let (load, old_name) = (load(&mesh), format!("{:.16}", parent.id()));
+    eventually("the activation has deleted seat 2's old log", || {
+        let mut files = fs::read_dir(mesh.disk(2)).unwrap().flatten();
+        files.all(|it| !it.file_name().to_string_lossy().contains(&old_name)).then_some(())
+    });
+    mesh.cut_power_under(load);
+    mesh.restore_disks(&old_disks, 0..2);
+    let aside = mesh.scratch("not-mounted");
+    fs::create_dir(&aside).unwrap();
+    mount(&mesh, 2, &aside);
+    // The machines have the old charter too.
+    fs::copy(mesh.scratch("copy/cells/main/charter.json"), mesh.cell().charter_path()).unwrap();
+    mesh.read_logs_on(0..3);
+    mesh.in_copy("recover --waiver").fails(6, "");
+
+    await_restart(&mesh, 2, || mount(&mesh, 2, &aside));
+    mesh.in_copy("recover --waiver").fails(1, "seat 2 holds logs of a later identity");
 }
 
 #[test]

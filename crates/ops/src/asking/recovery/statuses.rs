@@ -13,6 +13,7 @@ use crate::waiting::{in_parallel, retry};
 use anyhow::{Result, bail};
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::disk::DiskFault;
 use tallyguard_protocol::ids::{CellId, MemberId, SeatId};
 use tallyguard_protocol::parking::PARKING_LEVEL;
 use tallyguard_protocol::status::{Condition, NodeStatus, SeatState};
@@ -165,6 +166,12 @@ impl Statuses {
 
     pub fn runs(&self, member: MemberId) -> bool {
         self.nodes.iter().any(|(_, node)| node.member == member)
+    }
+
+    /// A node that cannot follow its data path has not seen what that leads to.
+    pub fn runs_on_its_disk(&self, member: MemberId) -> bool {
+        let is_astray = |node: &NodeStatus| node.disk == Some(DiskFault::Lost);
+        self.nodes.iter().any(|(_, node)| node.member == member && !is_astray(node))
     }
 
     pub(super) fn answered(&self) -> Vec<SeatId> {
