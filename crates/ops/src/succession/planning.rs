@@ -284,6 +284,15 @@ pub fn survey(
                 old.id()
             ))
         }
+        Err(DraftError::NoLogs | DraftError::TooFewLogs(_))
+            if old.body.recovery.is_some() && !directory.activated.contains(&old.id()) =>
+        {
+            Some(
+                "If a seat's disk was changed after this successor started, its log may be on the disk \
+                 that the seat had then. Put that disk back, and start the recovery node again."
+                    .into(),
+            )
+        }
         _ => drafted.doubted.map(advise_on_a_doubted_revocation),
     };
     let started = directory.started(old, &Vec::from_iter(&offers)).map(|it| it.id()).collect();

@@ -35,6 +35,13 @@ fn await_restart(mesh: &Local, seat: usize, change: impl FnOnce()) {
     eventually("it reads its disk again", || launch_on(mesh, seat).filter(|&it| it != before));
 }
 
+fn await_the_successors_logs(mesh: &Local) {
+    eventually("each seat has the successor's log", || {
+        let view = mesh.nodes()[0].status(TIMEOUT).ok()?.view?;
+        (view.failures_tolerated > 0).then_some(())
+    });
+}
+
 fn open_without_the_writes(mesh: &Local) {
     mesh.operator("recover --accept-damage").fails(6, "");
     [1, 3].into_iter().for_each(|root| drop(mesh.sign_plan(root).ok()));
@@ -167,10 +174,7 @@ fn with_a_successors_disk_aside() -> (Local, Vec<Written>, PathBuf, CellId) {
     mesh.read_logs_on(0..3);
     mesh.operator("recover plan --accept-damage").ok();
     let id = mesh.open_inactive().id();
-    eventually("each seat has the successor's log", || {
-        let view = mesh.nodes()[0].status(TIMEOUT).ok()?.view?;
-        (view.failures_tolerated > 0).then_some(())
-    });
+    await_the_successors_logs(&mesh);
     mesh.cut_power();
     mount(&mesh, 1, &aside);
     mount(&mesh, 2, &old_copy);
@@ -229,6 +233,28 @@ fn a_waiver_does_not_go_back_on_a_successor_that_served_once_a_late_disk_shows_i
 
     await_restart(&mesh, 2, || mount(&mesh, 2, &aside));
     mesh.in_copy("recover --waiver").fails(1, "seat 2 holds logs of a later identity");
+}
+
+#[test]
+fn a_confirmed_successor_whose_logs_late_disks_have_hidden_leaves_a_way_on() {
+    let (mesh, _, true_disk) = with_a_disk_aside();
+    let other_disk = copy_files(&mesh.disk(1), &mesh.scratch("other"));
+    open_without_the_writes(&mesh);
+    await_the_successors_logs(&mesh);
+    [1, 3].into_iter().for_each(|root| drop(mesh.confirm(root).ok()));
+    let change_disks = || {
+        mesh.cut_power();
+        mount(&mesh, 1, &other_disk);
+        mount(&mesh, 2, &true_disk);
+        mesh.read_logs_on(0..3);
+    };
+    change_disks();
+    mesh.operator("recover --accept-damage --timeout 1").fails(3, "has gone on to");
+    mesh.read_logs_on(0..3);
+    mesh.operator("recover").fails(1, "the disk that the seat had then");
+    change_disks();
+    mesh.operator("recover").fails(6, "");
+    mesh.sign_and_apply();
 }
 
 #[test]
