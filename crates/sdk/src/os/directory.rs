@@ -97,7 +97,8 @@ impl Directory {
             DiskOp::StartAfresh => {
                 *self.slot(FileKind::Log) = None;
                 *self.slot(FileKind::Checkpoint) = None;
-                *self.inherited() = None;
+                let doubted = self.inherited().take().filter(|it| !it.is_settled());
+                doubted.into_iter().for_each(|files| self.former().add_doubted(files));
                 let former = std::mem::take(&mut *self.needed()).give_up(&self.dir, |_| true);
                 self.former().add(former);
                 self.report().note_attempt();
@@ -169,7 +170,7 @@ impl Directory {
         files.iter().try_for_each(|&file| self.remove(file, is_pinned).map_err(about(file)))?;
         self.former().forget(&files);
         if let Some(directory) = directory {
-            self.former().remove_own(&self.dir)?;
+            self.former().remove_leftovers(&self.dir)?;
             directory.sync()?;
             self.report().note_end();
         }

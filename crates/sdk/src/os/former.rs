@@ -5,6 +5,7 @@
 //! taken the name. Only one that was damaged in place is known to be the volume's own, and is removed.
 
 use super::host_log::tell_host;
+use super::inherited::InheritedFiles;
 use crate::FileName;
 use crate::disk::{is_full, lacks_a_descriptor};
 use std::fs::File;
@@ -25,11 +26,17 @@ pub(super) struct FormerFiles {
     files: Vec<FormerFile>,
     /// The new names of the volume's own.
     aside: Vec<String>,
+    /// Files of the boot that were still in doubt. Their markers must stay for as long as they do.
+    doubted: Option<Box<InheritedFiles>>,
 }
 
 impl FormerFiles {
     pub fn add(&mut self, files: Vec<FormerFile>) {
         self.files.extend(files);
+    }
+
+    pub fn add_doubted(&mut self, files: InheritedFiles) {
+        self.doubted = Some(files.into());
     }
 
     /// Call it once they have gone, since a healing's next attempt may use their names.
@@ -65,8 +72,9 @@ impl FormerFiles {
         Ok(())
     }
 
-    /// Call it when a healing ends.
-    pub fn remove_own(&mut self, dir: &Dir) -> io::Result<()> {
+    /// Call it when a healing has removed the files.
+    pub fn remove_leftovers(&mut self, dir: &Dir) -> io::Result<()> {
+        self.doubted.take().map_or(Ok(()), |files| files.end_doubt())?;
         self.aside.drain(..).try_for_each(|name| dir.remove_if_present(&name))
     }
 }

@@ -194,9 +194,14 @@ impl InheritedFiles {
             written += usize::from(self.write_afresh(name, read).map_err(about(name))?);
         }
         directory.sync()?;
-        self.remove_all(&self.markers)?;
-        self.remove_all(&self.list(COPY)?)?;
+        self.end_doubt()?;
         Ok(written == self.files.len())
+    }
+
+    /// Call it only once the files have been written afresh, or are gone.
+    pub fn end_doubt(&self) -> io::Result<()> {
+        self.remove_all(&self.markers)?;
+        self.remove_all(&self.list(COPY)?)
     }
 
     fn is_in_doubt(&self) -> io::Result<bool> {
