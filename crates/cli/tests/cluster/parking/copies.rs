@@ -21,6 +21,14 @@ pub fn adopt_copy(mesh: &Local, seat: usize) -> Command {
     command
 }
 
+pub fn sign_and_apply(mesh: &Local) {
+    let cell = mesh.local.dir().cells().remove(0);
+    for (document, code) in [(cell.proposal_path(), 6), (cell.confirmation_path(), 0)] {
+        mesh.local.keys().sign_file(&document).unwrap();
+        assert_eq!(run(&mut mesh.command(&["recover", "apply"])).code, Some(code));
+    }
+}
+
 /// Seat 2 is lost, and the others park.
 fn park_two(mesh: &Local) -> &[LocalNode] {
     let nodes = mesh.local.nodes();
@@ -191,11 +199,7 @@ fn after_a_wrong_adoption_a_recovery_from_the_old_disks_loses_writes_and_honest_
         node.start_to(FirstLaunch::Recover(charter.clone())).unwrap();
     }
     run(&mut mesh.command(&["recover", "plan", "--without=2", "--timeout=0.2"])).ok();
-    let cell = mesh.local.dir().cells().remove(0);
-    for (document, code) in [(cell.proposal_path(), 6), (cell.confirmation_path(), 0)] {
-        mesh.local.keys().sign_file(&document).unwrap();
-        assert_eq!(run(&mut mesh.command(&["recover", "apply"])).code, Some(code));
-    }
+    sign_and_apply(&mesh);
     mesh.kv("a", &disk).refused("mesh_behind", 5);
     assert_eq!(mesh.kv("a", &backup).booted().get("key").unwrap(), "old");
 }

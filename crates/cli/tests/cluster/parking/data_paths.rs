@@ -25,14 +25,14 @@ fn rename_behind_a_link(node: &LocalNode) -> PathBuf {
     renamed
 }
 
-fn point_at(target: &Path, node: &LocalNode) {
+pub fn point_at(target: &Path, node: &LocalNode) {
     let link = node.data_dir.with_extension("link");
     symlink(target, &link).and_then(|()| fs::rename(link, &node.data_dir)).unwrap();
 }
 
 /// Seat 2 is lost, so every ack needs seat 0, whose path is a link. Also returns its directory,
 /// which a change of that link leaves in place.
-fn with_a_linked_path() -> (Local, PathBuf) {
+pub fn with_a_linked_path() -> (Local, PathBuf) {
     let mesh = three_that_stay_down();
     let nodes = mesh.local.nodes();
     let dir = rename_behind_a_link(&nodes[0]);

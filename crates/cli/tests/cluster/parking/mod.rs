@@ -9,6 +9,7 @@ mod rollouts;
 mod second_launches;
 mod stalls;
 mod strangers;
+mod unfinished_changes;
 
 use crate::support::{
     BINARY, Dev, Load, Local, Mesh, Signal, Written, eventually, freeze, run, signal,

@@ -1,13 +1,27 @@
 //! Members that release 0.6 parked, whose logs do not name their directories.
 
 use super::running::{
-    assert_old_programs_kept, await_level, binary_of, install, keep_both_releases, old_load,
-    rehearse,
+    assert_old_programs_kept, await_level, binary_of, install, keep_both_releases, level, old_kv,
+    old_load, recover_with, rehearse,
 };
 use crate::support::rehearsal::Rehearsal;
-use crate::support::{Written, eventually};
+use crate::support::{Program, Written, eventually};
 use std::path::Path;
 use tallyguard_mesh::LEVEL;
+
+fn park_all(operator: &mut Rehearsal) {
+    eventually("every node can park", || {
+        let status = operator.status();
+        status["nodes"].as_array()?.iter().all(|node| node["has_keeper"] == true).then_some(())
+    });
+    operator.shell("for n in 1 2 3; do stop node-$n node; done");
+}
+
+fn upgrade_all(operator: &mut Rehearsal) {
+    (1..=3).for_each(|seat| install(operator, seat, "today"));
+    operator.shell("for n in 1 2 3; do start node-$n node; done; tallyguard status --wait");
+    await_level(operator, 0, LEVEL);
+}
 
 fn parked_by(release: &Path) -> (Rehearsal, Vec<Written>) {
     let mut operator = rehearse(release, include_str!("release-0.5/set-up.sh"));
@@ -16,11 +30,7 @@ fn parked_by(release: &Path) -> (Rehearsal, Vec<Written>) {
     let load = old_load(&operator, release);
     load.progress(20);
     let written = load.stop_unharmed();
-    eventually("every node can park", || {
-        let status = operator.status();
-        status["nodes"].as_array()?.iter().all(|node| node["has_keeper"] == true).then_some(())
-    });
-    operator.shell("for n in 1 2 3; do stop node-$n node; done");
+    park_all(&mut operator);
     (operator, written)
 }
 
@@ -28,9 +38,7 @@ fn parked_by(release: &Path) -> (Rehearsal, Vec<Written>) {
 fn members_that_0_6_parked_resume_in_their_directories_with_no_command() {
     let Some(release) = binary_of("0.6") else { return };
     let (mut operator, written) = parked_by(&release);
-    (1..=3).for_each(|seat| install(&mut operator, seat, "today"));
-    operator.shell("for n in 1 2 3; do start node-$n node; done; tallyguard status --wait");
-    await_level(&mut operator, 0, LEVEL);
+    upgrade_all(&mut operator);
     assert_old_programs_kept(&operator, &release, &written);
 }
 
@@ -80,4 +88,38 @@ fn under_a_supervisor_of_0_6_a_node_waits_for_its_copy_to_be_adopted_and_can_cha
     operator.shell("mv node-1/data old && mkdir node-1/data");
     load.progress(50);
     assert_old_programs_kept(&operator, &release, &load.stop_unharmed());
+}
+
+const REPLACE_WITH_A_COPY: &str = "mv node-1/data old; cp -a old node-1/data";
+
+#[test]
+fn limit_a_copy_of_a_log_of_0_6_resumes_and_a_recovery_from_the_original_loses_writes() {
+    let Some(release) = binary_of("0.6") else { return };
+    let (mut operator, _) = parked_by(&release);
+    let kv = |operator: &Rehearsal| Program::start(&mut old_kv(operator, &release, "account-1"));
+    operator.shell(REPLACE_WITH_A_COPY);
+    (1..=3).for_each(|seat| install(&mut operator, seat, "today"));
+    operator.shell("cp -a host-1/account-1 backup; start node-1 node; start node-2 node");
+    eventually("the cell serves", || level(&mut operator, 0));
+    kv(&operator).booted().put("balance", "0");
+
+    operator.shell(
+        "for n in 1 2 3; do stop node-$n node; stop node-$n keeper; done
+        mv node-1/data copy; mv old node-1/data",
+    );
+    recover_with(&mut operator, "main", &[1, 3], "tallyguard recover plan --without 2");
+    kv(&operator).refused("mesh_behind", 5);
+    operator.shell("rm -r host-1/account-1; mv backup host-1/account-1");
+    assert_eq!(kv(&operator).booted().get("balance").unwrap(), "100");
+}
+
+#[test]
+fn a_copy_that_is_made_after_the_upgrade_must_be_adopted_and_loses_nothing() {
+    let Some(release) = binary_of("0.6") else { return };
+    let (mut operator, written) = parked_by(&release);
+    upgrade_all(&mut operator);
+    park_all(&mut operator);
+    operator.shell(REPLACE_WITH_A_COPY);
+    adopt_once_it_is_refused(&mut operator);
+    assert_old_programs_kept(&operator, &release, &written);
 }
