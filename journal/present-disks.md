@@ -42,11 +42,13 @@ In the simulator, a disk that seemed empty may turn up under a signed plan, and 
   Such files now stop the plan. They leave no objection before the confirmation, because an objection has every later plan wait for an old log that the seat never had.
 - Rule 3 believed a founder that ran, though it could not follow its path ([Z81](bugs/Z81-a-founder-that-could-not-follow-counted-as-heard.md)).
 - Rule 3 let a seat with an intact log be silent. Beside damaged logs, that log may be an old copy that nothing exposes, so a plan that rests on damage now waits for every seat ([Z82](bugs/Z82-a-plan-on-damage-hurried-past-a-reading-node.md)).
+- `mount` followed at once by `recover` passed in three runs of four, since the node had yet to notice ([Z85](bugs/Z85-recover-outran-a-mount.md)). A step that could have to wait for a seat now first lets a second pass.
+  Only the supervisor sees the path, so an exact answer would need a new exchange with it for every offer and status, which a supervisor of 0.6 would not answer.
 
 A veto by the node would add little to these. Before the confirmation the tools stop, and after it the writes are lost whether or not the successor is activated.
 
 ## What remains
 
 - After a quorum's confirmation the cell cannot go back, so a disk that turns up then is only reported. If its node stays silent, `--accept-damage` passes at its first run ([Z83](bugs/Z83-accept-damage-passes-a-silent-seat-at-once.md)).
-- A disk that is mounted in the last fraction of a second before the activation counts as mounted after it.
+- A disk that is mounted while the last `recover` runs may count as mounted after it.
 - If a majority of the logs look intact and one is replaced by the true disk, no step waits while the node reads that. The plan then rests on equally old disks, which is a stated limit.

@@ -19,6 +19,9 @@ use tallyguard_protocol::ids::SeatId;
 use tallyguard_serve::logging::say;
 use tallyguard_succession::{CellDirectory, LateLog, Proposal};
 
+/// A node learns within this time that its data path leads elsewhere, or that a log was copied in.
+const NOTICE: Duration = Duration::from_secs(1);
+
 pub(super) struct SavedPlan<'a> {
     pub proposal: &'a Proposal,
     pub records: &'a OperatorRecords,
@@ -89,6 +92,10 @@ pub(super) fn check(
         }
     }
     let seats = Vec::from_iter(cell.seats.iter().flat_map(|seat| enrolled_seat(mesh, seat)));
+    // Or a disk that was mounted just before this command would not count.
+    if !saved.proposal.unheard_seats(&[], |_| false).is_empty() {
+        std::thread::sleep(NOTICE);
+    }
     let weighed = retry(timeout, || late_seats(cell, &directory, &saved, &seats));
     let overrides = is_confirmed && accepts_loss;
     let finding = match weighed {

@@ -103,6 +103,14 @@ fn a_disk_that_is_mounted_under_an_open_successor_keeps_it_from_being_confirmed(
 }
 
 #[test]
+fn so_does_one_that_is_mounted_just_before_the_command() {
+    let (mesh, _, aside) = with_a_disk_aside();
+    open_without_the_writes(&mesh);
+    mount(&mesh, 2, &aside);
+    mesh.apply().fails(1, "Let no holder confirm it");
+}
+
+#[test]
 fn after_the_confirmation_it_stops_the_activation_though_damage_was_accepted_all_along() {
     let (mesh, _, aside) = with_a_disk_aside();
     open_without_the_writes(&mesh);
