@@ -3,7 +3,7 @@
 use crate::baseline::{self, Baseline, Far};
 use crate::conductor::Conductor;
 use crate::driver::Driver;
-use crate::fleet::{Clock, Disks, Setup, Signals};
+use crate::fleet::{Clock, Disks, STACK, Setup, Signals};
 use crate::machine::{Canaries, Cores, cores_of_disk};
 use crate::mesh::OwnMesh;
 use crate::options::{Options, Running};
@@ -16,9 +16,6 @@ use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use tallyguard_ops::Unavailable;
-
-/// Reading a large volume from a modelled disk recurses once for each piece.
-const SHARD_STACK: usize = 64 << 20;
 
 #[derive(Debug, thiserror::Error)]
 #[error("the run was stopped")]
@@ -149,7 +146,7 @@ fn play(
     thread::scope(|scope| {
         let mut shards = Vec::new();
         for (hosts, cores) in hands.iter().zip(places) {
-            let shard = thread::Builder::new().name("fleet".into()).stack_size(SHARD_STACK);
+            let shard = thread::Builder::new().name("fleet".into()).stack_size(STACK);
             let work = move || {
                 cores.enter()?;
                 run_hosts(hosts)

@@ -12,6 +12,7 @@ use std::io;
 use std::sync::Arc;
 use std::task::{self, Poll};
 use std::time::Duration;
+use tallyguard_adversary::disk::Snapshot;
 use tallyguard_protocol::record::generation_of;
 use tallyguard_sdk::{Code, Error, Options, Volume};
 
@@ -57,10 +58,42 @@ impl Program {
         self.queue(Launch { slot: self.slot, reason, disk, due: cx.now }, cx);
     }
 
+    /// Launches `count` instances, each on a disk of its own that holds what `source` gives.
+    pub fn launch_copies(
+        &mut self,
+        reason: Reason,
+        source: impl FnOnce() -> io::Result<Snapshot> + Send + 'static,
+        count: usize,
+        cx: &mut Context,
+    ) -> io::Result<()> {
+        let mut disks = Vec::new();
+        for _ in 0..count {
+            cx.copies += 1;
+            disks.push(cx.setup.disks.open(&format!("{}.copy-{}", self.number, cx.copies))?);
+            self.expect_launch(reason);
+        }
+        let copy = move || {
+            let snapshot = source()?;
+            disks.iter().try_for_each(|disk| disk.restore(&snapshot)).map(|()| disks)
+        };
+        let (slot, due) = (self.slot, cx.now);
+        self.aside(cx, copy, move |_, copied, cx| match copied {
+            Ok(disks) => {
+                cx.launches.extend(disks.into_iter().map(|disk| Launch { slot, reason, disk, due }))
+            }
+            Err(error) => cx.fail(error),
+        });
+        Ok(())
+    }
+
     fn queue(&mut self, launch: Launch, cx: &mut Context) {
-        self.launches += 1;
-        self.rivals += usize::from(launch.reason == Reason::Clone);
+        self.expect_launch(launch.reason);
         cx.launches.push_back(launch);
+    }
+
+    fn expect_launch(&mut self, reason: Reason) {
+        self.launches += 1;
+        self.rivals += usize::from(reason == Reason::Clone);
     }
 
     pub fn begin_boot(&mut self, launch: Launch, cx: &mut Context) -> io::Result<()> {
@@ -99,14 +132,27 @@ impl Program {
         else {
             return;
         };
-        match opened.and_then(|volume| Ok((content_of(&volume)?, volume))) {
-            Ok((content, volume)) => self.booted(index, volume, content, cx),
-            Err(error) => self.boot_failed(index, &error, cx),
-        }
-        self.relaunch_if_ownerless(cx);
+        boot.opening = Box::pin(std::future::pending());
+        let (instance, at) = (self.instances[index].address.instance, cx.read_clock());
+        let look = || opened.and_then(|volume| Ok((content_of(&volume)?, volume)));
+        self.aside(cx, look, move |program, seen, cx| {
+            let Some(index) = program.index_of(instance) else { return };
+            match seen {
+                Ok((content, volume)) => program.booted(index, volume, content, at, cx),
+                Err(error) => program.boot_failed(index, &error, cx),
+            }
+            program.relaunch_if_ownerless(cx);
+        });
     }
 
-    fn booted(&mut self, index: usize, volume: Volume, content: Content, cx: &mut Context) {
+    fn booted(
+        &mut self,
+        index: usize,
+        volume: Volume,
+        content: Content,
+        opened: Duration,
+        cx: &mut Context,
+    ) {
         let counter = volume.epoch();
         if cx.setup.plan.has_recovery() {
             self.instances[index].ending = Some(volume.ended().without_asking());
@@ -121,7 +167,7 @@ impl Program {
         let Launch { reason, disk, due, .. } = boot.launch;
         self.launches -= 1;
         cx.booting -= 1;
-        cx.note_boot(reason, due);
+        cx.note_boot(reason, due, opened);
         match reason {
             Reason::Forgery => {
                 cx.violation(self.number, "it booted on a disk that must be refused")

@@ -43,15 +43,6 @@ impl Disks {
         std::fs::create_dir_all(folder.join(name))?;
         Ok(Disk::Real(folder.join(name), threads.clone()))
     }
-
-    pub(super) fn holding(&self, name: &str, snapshot: &Snapshot) -> io::Result<Disk> {
-        let disk = self.open(name)?;
-        match &disk {
-            Disk::Modelled(model) => model.restore(snapshot),
-            Disk::Real(path, _) => snapshot.restore(path)?,
-        }
-        Ok(disk)
-    }
 }
 
 impl Disk {
@@ -60,6 +51,14 @@ impl Disk {
             Self::Modelled(model) => Ok(model.snapshot()),
             Self::Real(path, _) => Snapshot::of_dir(path),
         }
+    }
+
+    pub fn restore(&self, snapshot: &Snapshot) -> io::Result<()> {
+        match self {
+            Self::Modelled(model) => model.restore(snapshot),
+            Self::Real(path, _) => snapshot.restore(path)?,
+        }
+        Ok(())
     }
 
     /// Only a modelled disk can lose its power. A real one finishes the sync that it has begun.

@@ -2,7 +2,9 @@
 //!
 //! Each host belongs to one thread, a `shard`, which runs its agent, its sockets, its programs and
 //! their timers in one loop. So a write never passes between threads, unless its disk is real.
+//! Only a large volume's boots and copies are done `aside`.
 
+mod aside;
 mod boots;
 mod calls;
 mod clock;
@@ -31,6 +33,8 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 use tallyguard_adversary::net::Captured;
 
+/// Reading a large volume from a modelled disk recurses once for each piece.
+pub const STACK: usize = 64 << 20;
 const RECORD_OVERHEAD: usize = 64;
 /// The room that a small volume's log takes before its checkpoint.
 const USUAL_LOG: usize = 80 << 10;

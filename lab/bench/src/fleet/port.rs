@@ -1,5 +1,6 @@
 //! How a volume reaches its shard. The SDK's traits allow any thread, so all goes by a mailbox.
 
+use super::aside::Sequel;
 use super::slow_disks::HeldOp;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::Wake;
@@ -28,6 +29,8 @@ pub enum Event {
     Synced(PendingSync),
     /// Its boot, or its oldest call, may have ended.
     Woken,
+    /// For its program, whichever instances are alive.
+    Sequel(Sequel),
 }
 
 pub struct Mailbox {

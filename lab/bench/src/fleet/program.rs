@@ -40,6 +40,8 @@ pub struct Program {
     pub rivals: usize,
     /// Its owner has stopped for a recovery, and the next boot waits for the clones' to end.
     pub deferred_boot: Option<Reason>,
+    /// Threads that are working for it.
+    pub asides: usize,
     pub script: VecDeque<Step>,
     /// A fault has it, so arrivals are skipped.
     pub held: bool,
@@ -94,6 +96,7 @@ impl Program {
             launches: 0,
             rivals: 0,
             deferred_boot: None,
+            asides: 0,
             script: VecDeque::new(),
             held: false,
             untimed_call_failed: false,
@@ -114,14 +117,20 @@ impl Program {
     /// No script, boot, call or superseded instance is left.
     pub fn is_at_rest(&self) -> bool {
         let rests = |it: &Instance| Some(it.address.instance) == self.owner && it.calls.is_empty();
-        self.script.is_empty() && self.launches == 0 && self.instances.iter().all(rests)
+        self.script.is_empty()
+            && self.launches + self.asides == 0
+            && self.instances.iter().all(rests)
     }
 
     /// Events for an instance that has ended are dropped.
     pub fn handle(&mut self, instance: u32, event: Event, cx: &mut Context) {
+        if let Event::Sequel(sequel) = event {
+            return sequel(self, cx);
+        }
         let Some(index) = self.index_of(instance) else { return };
         let it = &mut self.instances[index];
         match (it.restraint, event) {
+            (_, Event::Sequel(_)) => unreachable!("it is the program's"),
             (Some(Restraint::Frozen), event) => it.withheld.push(event),
             (Some(Restraint::Gagged), event @ Event::Send(_)) => {
                 it.withheld.push(event);
@@ -145,14 +154,21 @@ impl Program {
                 }
             }
             (_, Event::WantsTick) => cx.timers.set_tick(cx.now, it.address),
-            (_, Event::Tick) => it.inbox.iter().for_each(Inbox::tick),
-            (_, Event::DiskAsked(op)) => op.schedule(it.address, self.host, cx),
-            (_, Event::DiskDelayed(op)) => op.release(),
+            (_, Event::Tick) => {
+                let inbox = it.inbox.clone();
+                self.feed(index, cx, move || inbox.iter().for_each(Inbox::tick));
+            }
+            (_, Event::DiskAsked(op)) => {
+                if let Some(op) = op.delay(it.address, self.host, cx) {
+                    self.feed(index, cx, || op.release());
+                }
+            }
+            (_, Event::DiskDelayed(op)) => self.feed(index, cx, || op.release()),
             (_, Event::Syncing(sync)) => {
                 let due = cx.now + cx.setup.disks.draw_sync(&mut cx.rng);
                 cx.timers.set(due, Alarm::Instance(it.address, Event::Synced(sync)));
             }
-            (_, Event::Synced(sync)) => sync.finish(),
+            (_, Event::Synced(sync)) => self.feed(index, cx, || sync.finish()),
             (_, Event::Woken) => {
                 match it.life {
                     Life::Booting(_) => self.poll_boot(index, cx),
@@ -164,9 +180,10 @@ impl Program {
     }
 
     /// Does nothing if the instance has ended.
-    pub fn deliver(&self, instance: u32, envelope: &Captured) {
-        let inbox = self.index_of(instance).and_then(|index| self.instances[index].inbox.as_ref());
-        inbox.into_iter().for_each(|to| to.receive(envelope.envelope()));
+    pub fn deliver(&mut self, instance: u32, envelope: Captured, cx: &mut Context) {
+        let Some(index) = self.index_of(instance) else { return };
+        let inbox = self.instances[index].inbox.clone();
+        self.feed(index, cx, move || inbox.iter().for_each(|to| to.receive(envelope.envelope())));
     }
 
     pub fn witness(&self, index: usize, what: What, cx: &mut Context) {

@@ -9,7 +9,8 @@ use super::timers::Alarm;
 use crate::plan::PlannedFault;
 use crate::witness::Key;
 use crate::workload::{FaultKind, Tamper};
-use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use std::io;
 use std::ops::Range;
 use std::time::Duration;
@@ -118,7 +119,7 @@ impl Program {
     /// Takes steps until one has to wait.
     pub fn follow_script(&mut self, cx: &mut Context) {
         while let Some(step) = self.script.front() {
-            if self.must_wait(step, cx) {
+            if self.asides > 0 || self.must_wait(step, cx) {
                 return;
             }
             let step = self.script.pop_front().expect("there was a step");
@@ -178,7 +179,14 @@ impl Program {
             }
             (Step::Acked(_), _) => cx.last_progress = cx.now,
             (Step::Prefill(from), Some(_)) => self.prefill(from, cx),
-            (Step::Keep, _) => self.kept = self.disk.snapshot()?,
+            (Step::Keep, _) => {
+                let disk = self.disk.clone();
+                let keep = |program: &mut Self, snapshot, cx: &mut Context| match snapshot {
+                    Ok(snapshot) => program.kept = snapshot,
+                    Err(error) => cx.fail(error),
+                };
+                self.aside(cx, move || disk.snapshot(), keep);
+            }
             (Step::Linger, _) => {
                 self.insert([Step::Until(cx.now + MID_WRITE.mul_f64(cx.rng.random()))])
             }
@@ -191,11 +199,12 @@ impl Program {
             (Step::Boot(reason), _) => self.launch(reason, self.disk.clone(), cx),
             // Without an owner the script's writes were not made, and the disk might be sound.
             (Step::Forge(forgery, count), _) if self.trouble.is_none() => {
-                let forged = self.forged(forgery, cx)?;
-                self.launch_copies(Reason::Forgery, &forged, count, cx)?;
+                let forger = self.forger(forgery, cx);
+                self.launch_copies(Reason::Forgery, forger, count, cx)?;
             }
             (Step::Clone(count), _) => {
-                self.launch_copies(Reason::Clone, &self.disk.snapshot()?, count, cx)?;
+                let disk = self.disk.clone();
+                self.launch_copies(Reason::Clone, move || disk.snapshot(), count, cx)?;
             }
             (Step::Restrain(restraint), Some(owner)) => {
                 self.spare_calls(owner);
@@ -224,30 +233,20 @@ impl Program {
         }
     }
 
-    fn forged(&mut self, forgery: Forgery, cx: &mut Context) -> io::Result<Snapshot> {
-        let old = std::mem::take(&mut self.kept);
-        Ok(match forgery {
-            Forgery::Old => old,
-            Forgery::Empty => Snapshot::default(),
-            Forgery::Damaged(damage) => self.disk.snapshot()?.damaged(damage, &old, &mut cx.rng),
-            Forgery::Foreign(disk) => disk.snapshot()?,
-        })
-    }
-
-    fn launch_copies(
+    /// The work that makes a forged disk.
+    fn forger(
         &mut self,
-        reason: Reason,
-        of: &Snapshot,
-        count: usize,
+        forgery: Forgery,
         cx: &mut Context,
-    ) -> io::Result<()> {
-        for _ in 0..count {
-            cx.copies += 1;
-            let disk =
-                cx.setup.disks.holding(&format!("{}.copy-{}", self.number, cx.copies), of)?;
-            self.launch(reason, disk, cx);
+    ) -> impl FnOnce() -> io::Result<Snapshot> + use<> {
+        let (old, own) = (std::mem::take(&mut self.kept), self.disk.clone());
+        let mut rng = SmallRng::from_rng(&mut cx.rng);
+        move || match forgery {
+            Forgery::Old => Ok(old),
+            Forgery::Empty => Ok(Snapshot::default()),
+            Forgery::Damaged(damage) => Ok(own.snapshot()?.damaged(damage, &old, &mut rng)),
+            Forgery::Foreign(disk) => disk.snapshot(),
         }
-        Ok(())
     }
 
     fn release(&mut self, cx: &Context) {

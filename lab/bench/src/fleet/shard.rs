@@ -104,17 +104,17 @@ impl Context<'_> {
         self.failure.get_or_insert(error);
     }
 
-    pub fn note_boot(&mut self, reason: Reason, due: Duration) {
+    pub fn note_boot(&mut self, reason: Reason, due: Duration, opened: Duration) {
         self.last_progress = self.now;
         self.setup.signals.booted.fetch_add(1, Relaxed);
         let boots = &mut self.score.results.boots;
         if reason.is_measured() {
-            boots.ok.record(self.now - due);
+            boots.ok.record(opened - due);
         }
         if let Reason::Return { outage_end: Some(end) }
         | Reason::Recovered { outage_end: Some(end) } = reason
         {
-            boots.storm = boots.storm.max(self.now - end);
+            boots.storm = boots.storm.max(opened.saturating_sub(end));
         }
     }
 }
@@ -203,7 +203,7 @@ impl<'a> Shard<'a> {
         while self.has_chores() && self.cx.now < began + CHORES_A_TURN {
             match self.cx.chores.pop_front() {
                 Some(Chore::Boot(to, envelope)) => {
-                    self.programs[to.slot].deliver(to.instance, &envelope)
+                    self.programs[to.slot].deliver(to.instance, envelope, &mut self.cx)
                 }
                 Some(Chore::Script(slot)) => self.programs[slot].follow_script(&mut self.cx),
                 None => {

@@ -73,13 +73,13 @@ pub struct HeldOp {
 }
 
 impl HeldOp {
-    /// Releases it now, or once its delay is over. `host` counts among the shard's hosts.
-    pub fn schedule(self: Box<Self>, from: Address, host: usize, cx: &mut Context) {
+    /// Sets an alarm for it, or gives it back if the disk is quick now. `host` counts among the shard's hosts.
+    pub fn delay(self: Box<Self>, from: Address, host: usize, cx: &mut Context) -> Option<Self> {
         let host = &cx.network.hosts[host];
         let during = host.slow_spells.as_ref().zip(cx.now.checked_sub(cx.score.measured.start));
         let delay = during.map_or(Duration::ZERO, |(spells, at)| spells.draw(at, &mut cx.rng));
         if delay.is_zero() {
-            return self.release();
+            return Some(*self);
         }
         let delayed = &mut cx.score.results.delayed;
         delayed.hosts.insert(host.number);
@@ -88,6 +88,7 @@ impl HeldOp {
             Access::Read => delayed.reads += 1,
         }
         cx.timers.set(cx.now + delay, Alarm::Instance(from, Event::DiskDelayed(self)));
+        None
     }
 
     pub fn release(self) {

@@ -87,6 +87,7 @@ impl Shard<'_> {
     }
 
     fn reboot(&mut self) -> Result<()> {
+        self.work_until(|shard| shard.programs.iter().all(|it| it.asides == 0))?;
         self.cx.launches.clear();
         for program in &mut self.programs {
             while let Some(last) = program.instances.len().checked_sub(1) {

@@ -4,7 +4,9 @@
 //! own calls, taken in order, and the next boot must show a point of that order which is no
 //! earlier than any ack, whenever that ack arrives.
 
+use super::content::Digest;
 use super::{Answer, Call, Content, Key, Tag};
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -68,7 +70,7 @@ pub struct Era {
     writes: u64,
     next: Option<Succession>,
     /// What the next instance booted with, while a late refusal could still contradict it.
-    next_content: Option<Content>,
+    next_content: Option<Digest>,
 }
 
 #[derive(Debug, Default)]
@@ -80,6 +82,10 @@ pub struct AckedWrites {
 impl AckedWrites {
     pub fn highest_counter(&self) -> u64 {
         self.eras.iter().map(|era| era.last_counter).max().unwrap_or(0)
+    }
+
+    pub fn keys(&self) -> usize {
+        self.eras.last().map_or(0, |era| era.acked.tags().len())
     }
 
     pub fn era(&mut self, instance: u32) -> Option<&mut Era> {
@@ -103,8 +109,8 @@ impl AckedWrites {
         let previous = place.checked_sub(1).map(|at| &mut self.eras[at]);
         let seen = previous.as_ref().map_or(seen, |era| seen.max(era.last_counter));
         let shows_a_true_state = match previous {
-            Some(era) => era.succeeded(counter, &content, now),
-            None => content.is_empty(),
+            Some(era) => era.succeeded(counter, content.digest(), now),
+            None => content.tags().is_empty(),
         };
         // A later instance has booted already, so it cannot hold any write of this one.
         let later = self.eras.get(place).map(|era| era.epoch);
@@ -176,7 +182,7 @@ impl Era {
         let in_order = counter > self.last_counter && self.next.is_none_or(|n| counter < n.counter);
         self.last_counter = self.last_counter.max(counter);
         let settled = self.settle(change.seq);
-        change.apply(&mut self.acked);
+        self.acked.set(change.key, change.tag);
         settled.and(
             in_order.then_some(()).ok_or(Broken::WriteCounter { seq: change.seq, got: counter }),
         )
@@ -187,7 +193,7 @@ impl Era {
         let (Some(next), Some(content)) = (self.next, self.next_content.take()) else {
             return Ok(());
         };
-        let still_fits = self.succeeded(next.counter, &content, next.known_at);
+        let still_fits = self.succeeded(next.counter, content, next.known_at);
         still_fits.then_some(()).ok_or(Broken::BootContent)
     }
 
@@ -198,13 +204,13 @@ impl Era {
         if self.next.is_some_and(|next| next.known_at < start) {
             return Err(Broken::StaleRead { key });
         }
-        (self.acked.get(&key).copied() == tag).then_some(()).ok_or(Broken::ReadValue { key })
+        (self.acked.get(key) == tag).then_some(()).ok_or(Broken::ReadValue { key })
     }
 
     /// An ack is cumulative: it settles every earlier write that was in doubt.
     fn settle(&mut self, seq: u64) -> Result<(), Broken> {
         while let Some(change) = self.doubts.pop_front_if(|change| change.seq <= seq) {
-            change.apply(&mut self.acked);
+            self.acked.set(change.key, change.tag);
         }
         self.next
             .is_none_or(|next| seq <= next.last_seq)
@@ -213,25 +219,21 @@ impl Era {
     }
 
     /// Whether `content` is the acked state and then some of the unsettled writes, in order.
-    fn succeeded(&mut self, counter: u64, content: &Content, now: Duration) -> bool {
-        let mut state = self.acked.clone();
-        let differs = |state: &Content, key| usize::from(state.get(&key) != content.get(&key));
-        let only_in_content = content.keys().filter(|key| !state.contains_key(key)).count();
-        let mut differences =
-            only_in_content + state.keys().map(|&key| differs(&state, key)).sum::<usize>();
+    fn succeeded(&mut self, counter: u64, content: Digest, now: Duration) -> bool {
+        let (mut state, mut changed) = (self.acked.digest(), FxHashMap::default());
         // Several points may show the same content. The latest one allows the most.
         let mut last_seq = None;
-        for change in self.doubts.iter().copied().chain(self.open.iter().filter_map(Entry::change))
+        for Change { seq, key, tag } in
+            self.doubts.iter().copied().chain(self.open.iter().filter_map(Entry::change))
         {
-            last_seq = (differences == 0).then_some(change.seq - 1).or(last_seq);
-            differences -= differs(&state, change.key);
-            change.apply(&mut state);
-            differences += differs(&state, change.key);
+            last_seq = (state == content).then_some(seq - 1).or(last_seq);
+            let old = changed.insert(key, tag).unwrap_or_else(|| self.acked.get(key));
+            state = state.after(key, old, tag);
         }
-        last_seq = (differences == 0).then_some(self.writes).or(last_seq);
+        last_seq = (state == content).then_some(self.writes).or(last_seq);
         let known_at = self.next.map_or(now, |next| next.known_at);
         self.next = Some(Succession { counter, last_seq: last_seq.unwrap_or(u64::MAX), known_at });
-        self.next_content = (last_seq.is_some() && !self.open.is_empty()).then(|| content.clone());
+        self.next_content = (last_seq.is_some() && !self.open.is_empty()).then_some(content);
         last_seq.is_some()
     }
 }
@@ -243,14 +245,5 @@ impl Entry {
             (Call::Read { .. }, _) | (_, Some((_, Answer::Refused(_)))) => None,
             (Call::Write { key, tag }, _) => Some(Change { seq: self.seq, key, tag }),
         }
-    }
-}
-
-impl Change {
-    fn apply(self, state: &mut Content) {
-        match self.tag {
-            Some(tag) => state.insert(self.key, tag),
-            None => state.remove(&self.key),
-        };
     }
 }

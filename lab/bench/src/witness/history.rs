@@ -38,7 +38,7 @@ impl History {
         let unbooted = Op::Boot { counter: None, content: None };
         let (op, end) = match what {
             What::Booted { counter, content } => {
-                let content = content.iter().map(|(key, &tag)| (key.to_string(), text(tag)));
+                let content = content.tags().iter().map(|(key, &tag)| (key.to_string(), text(tag)));
                 let op = Op::Boot { counter: Some(*counter), content: Some(content.collect()) };
                 (op, Some((at, Answer::Wrote { counter: *counter })))
             }

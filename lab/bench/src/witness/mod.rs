@@ -4,11 +4,13 @@
 //! pick up from that journal after its own machine has lost power.
 
 mod acked_writes;
+mod content;
 mod history;
 mod journal;
 #[cfg(test)]
 mod tests;
 
+pub use content::Content;
 pub use history::History;
 pub use journal::{Journal, SharedFile};
 
@@ -21,7 +23,6 @@ use std::io;
 use std::time::Duration;
 
 pub type Key = u32;
-pub type Content = FxHashMap<Key, Tag>;
 
 /// A short hash of a value. Values are random, so a fast hash tells them apart.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,6 +109,11 @@ impl Witness {
     /// The number for the next launch of `program`.
     pub fn next_instance(&self, program: usize) -> u32 {
         self.volumes.get(&program).map_or(0, |volume| volume.next_instance)
+    }
+
+    /// How many keys the newest instance of `program` is known to have.
+    pub fn keys(&self, program: usize) -> usize {
+        self.volumes.get(&program).map_or(0, |volume| volume.acked_writes.keys())
     }
 
     pub fn observe(&mut self, event: Event) {

@@ -55,6 +55,26 @@ fn of_racing_clones_and_their_owner_one_is_left() {
 }
 
 #[test]
+fn large_volumes_which_boot_on_threads_of_their_own_meet_each_fault_as_small_ones_do() {
+    let faults = with_faults(&[
+        r#"at_s = 0.5, kind = "program-clone", programs = 2, clones = 1"#,
+        r#"at_s = 0.5, kind = "program-pause", programs = 2, for_s = 0.5"#,
+        r#"at_s = 0.5, kind = "program-rollback", programs = 1, for_s = 0.2"#,
+        r#"at_s = 0.5, kind = "program-tamper", programs = 1, for_s = 0.2, how = "flip""#,
+        r#"at_s = 0.5, kind = "program-crash", programs = 2, for_s = 0.2"#,
+        r#"at_s = 0, kind = "host-slow-disk", zone = 0, for_s = 2, delay_ms = 1"#,
+    ]);
+    let workload = (faults.replace("programs = 24", "programs = 8"))
+        .replace("keys_per_volume = 8", "keys_per_volume = 1000\nprefill = true")
+        .replace("[16, 200]", "[1000, 3000]");
+    for disk in ["modelled", "real"] {
+        let bench = Bench::new(&workload);
+        assert_eq!(bench.passes(&["--host-disk", disk]).boots(), [8, 2, 4]);
+        assert_eq!(bench.refusals(), ["corrupt", "stale"]);
+    }
+}
+
+#[test]
 fn paused_owners_wake_to_be_fenced_with_their_writes_in_doubt() {
     let pause = r#"at_s = 0.5, kind = "program-pause", programs = 8, for_s = 2"#;
     let (report, bench) = play(&[pause], &[]);
