@@ -27,10 +27,23 @@ impl Outcome {
     pub fn expect(self, expected: Option<&str>) {
         let (found, trace) = self.failure.unzip();
         println!("{} states: {}", self.states, found.unwrap_or("no violation"));
-        let show = |number| if number == NOBODY { String::new() } else { format!("{number} ") };
-        let line = |(who, what, which): Step| format!("\n  {}{what} {}", show(who), show(which));
-        assert_eq!(found, expected, "{}", String::from_iter(trace.into_iter().flatten().map(line)));
+        assert_eq!(found, expected, "\n{}", lines(&trace.unwrap_or_default()));
     }
+}
+
+/// The search must end in `failure`, by way of a step called `cause`. Prints the counterexample.
+#[track_caller]
+pub fn breaks(outcome: Outcome, failure: &str, cause: &str) {
+    let trace = outcome.failure.clone().map(|(_, trace)| trace).unwrap_or_default();
+    print!("{}", lines(&trace));
+    outcome.expect(Some(failure));
+    assert!(trace.iter().any(|step| step.1 == cause), "no step is {cause:?}");
+}
+
+fn lines(trace: &[Step]) -> String {
+    let show = |number| if number == NOBODY { String::new() } else { format!("{number} ") };
+    let line = |&(who, what, which): &Step| format!("  {}{what} {}\n", show(who), show(which));
+    trace.iter().map(line).collect()
 }
 
 pub const STUCK: &str = "the cell can never serve again";
