@@ -40,7 +40,7 @@ The design was "confirm, hold back acks, checkpoint, new log, advance". Reading 
 |---|---|
 | A crash between the advance and the removal left a file that stopped every boot. And the removal went by name, so it could [destroy another volume's file](bugs/Z41-a-healing-removed-another-volumes-log.md). | The owner remembers each file's header, and renames one that has changed before it advances. No boot could have used that file, so this harms no head. Passing over such files at the boot was simpler, but would have let a volume boot among another's files. |
 | With no descriptor, or no right to write, the owner ended with the only copy. | A healing waits for those as it does for room. Only an error that speaks against the disk ends it. |
-| A close that found damage during an outage hung, and said nothing. It may only have been fenced. | It times out for the mesh's silence, but not for the disk. The instance then keeps itself alive until it has healed. A program that exits on that error loses the volume, where a hang would have saved it, so the error says so and the samples wait. |
+| A close that found damage during an outage hung, and said nothing. It may only have been fenced. | It still waits. 80d9f6d9 made it time out for the mesh's silence, with an error that said to keep running. But most programs exit when `close` fails, and so lost a volume that the wait would have saved. The instance does keep itself alive if the close is dropped. |
 | [A close ended on a failed trim](bugs/Z40-a-close-ended-on-a-replaced-log.md), before it had looked for damage. | A trim that fails looks for damage first. |
 
 ## How it is checked

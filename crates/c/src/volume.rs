@@ -209,8 +209,7 @@ fn use_up(volume: *mut tg_volume) -> Result<Arc<tg_volume>, Error> {
 }
 
 /// Waits for the calls in flight, then erases the keys and the state. It first reads the files through,
-/// and heals any damage, however long the disk takes. If the mesh does not answer in time, the healing goes on
-/// while the process runs. With sound files nothing acked depends on it.
+/// and heals any damage, however long that takes. With sound files nothing acked depends on it.
 /// The handle is used up, even if this fails. Inside a tg_body it is refused, and changes nothing.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn tg_close(volume: *mut tg_volume, error: *mut tg_error) -> tg_code {

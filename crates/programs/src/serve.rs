@@ -14,7 +14,7 @@ use std::process::ExitCode;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex, Weak};
 use std::task::{Context, Poll, Waker};
-use tallyguard_sdk::{Code, Error, Stall, Volume};
+use tallyguard_sdk::{Code, Error, Volume};
 use tallyguard_time::LimitError;
 
 /// Reading pauses while unanswered requests hold this many bytes. It is well below the volume's
@@ -148,13 +148,7 @@ fn serve<R: DeserializeOwned>(
 /// Call it once every request has had its answer. It fails only if the next boot may not find those
 /// answers' files: a successor has its own, and a full disk only stops a checkpoint.
 pub(crate) fn close(volume: Volume) -> Option<Code> {
-    let ending = volume.ended().without_asking();
-    let mut error = volume.close().wait().err()?;
-    let cause = if let Error::InDoubt(cause) = &error { cause } else { &error };
-    if *cause == Error::Unavailable(Stall::Unhealed) {
-        eprintln!("warning: {error}");
-        error = ending.wait();
-    }
+    let error = volume.close().wait().err()?;
     let kind = error.io_kind()?;
     (!matches!(kind, io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)).then(|| {
         eprintln!("error: {error}");

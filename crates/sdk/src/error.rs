@@ -115,13 +115,6 @@ pub enum Stall {
          keep the program running, and see its standard error"
     )]
     NoRoomToHeal,
-    /// A close has found the volume's files damaged, and the mesh did not answer in time. The instance
-    /// goes on trying while its process runs, and [`Volume::ended`](crate::Volume::ended) says when it is done.
-    #[error(
-        "the volume's files are damaged, and cannot be healed until a majority of the mesh answers; \
-         keep the program running, or the volume may be lost"
-    )]
-    Unhealed,
     /// A boot timed out, and was last answered by another cell. Any node's host can bring that
     /// about, so this and the next three prove nothing.
     #[error(

@@ -229,8 +229,7 @@ class Volume:
     def close(self) -> None:
         """Waits for the calls in flight, then erases the library's keys and state.
 
-        It first reads the files through, and heals any damage, however long the disk takes.
-        If the mesh does not answer in time, the healing goes on while the process runs.
+        It first reads the volume's files through, and heals any damage, however long that takes.
         If it fails, the volume is closed all the same, and closing it again raises the same error.
         Inside `Volume.transact` it is refused, and changes nothing.
         """

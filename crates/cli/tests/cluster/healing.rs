@@ -157,7 +157,9 @@ fn a_sample_that_finds_damage_as_it_closes_in_an_outage_says_so_and_heals_afterw
     nodes.into_iter().for_each(freeze);
     damage_all(&disk, DAMAGES[3]);
     kv.process.end_input();
-    kv.process.await_error_line("cannot be healed until a majority of the mesh answers");
+    kv.process.await_error_line("Keep this program running until the mesh");
+    // Past its timeout.
+    std::thread::sleep(std::time::Duration::from_secs(7));
     nodes.into_iter().for_each(|node| signal(node, Signal::CONT));
     assert_eq!(kv.finish(), Some(0));
     assert_eq!(mesh.kv("v", &disk).booted().get("key").unwrap(), "acked");

@@ -14,6 +14,13 @@ pub(super) struct DamageReport {
 
 impl DamageReport {
     pub fn note_damage(&mut self, damage: io::Error) {
+        // In an outage this is all that explains why a close waits.
+        if self.untold.is_none() && !self.is_healing {
+            tell_host(
+                "the volume's files have changed. Keep this program running until the mesh has \
+                 said whether a successor did that",
+            );
+        }
         self.untold.get_or_insert(damage);
     }
 

@@ -178,7 +178,7 @@ fn a_close_outwaits_its_timeout_for_room_to_heal() {
 }
 
 #[test]
-fn a_close_that_heals_times_out_for_the_mesh_and_not_for_a_slow_disk() {
+fn a_close_that_heals_outwaits_a_silent_mesh_and_a_slow_disk() {
     for answers in 0..2 {
         let (mut rig, owner) = bereft();
         let close = rig.instance(owner).close().unwrap();
@@ -192,8 +192,8 @@ fn a_close_that_heals_times_out_for_the_mesh_and_not_for_a_slow_disk() {
         };
         // The mesh is asked who the owner is, and later for the advance.
         (0..answers).for_each(|_| assert_eq!(wait(&mut rig, true), None));
-        assert_eq!(wait(&mut rig, false), Some(Err(Error::Unavailable(Stall::Unhealed))));
-        finish_healing(&mut rig, owner);
+        assert_eq!(wait(&mut rig, false), None);
+        rig.wait(owner, close).unwrap();
         assert_eq!(after_a_power_cut(&mut rig), Ok(content(&[("a", "1")])));
     }
 }

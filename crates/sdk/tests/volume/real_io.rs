@@ -16,7 +16,7 @@ use tallyguard_sdk::protocol::Digest;
 use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
 use tallyguard_sdk::{
     BootFiles, Code, Completion, Directory, Disk, DiskOp, DiskReply, Ends, Error, FileKind,
-    FileName, Fingerprint, HostSettings, Link, Options, Stall, Standby, TcpLink,
+    FileName, Fingerprint, HostSettings, Link, Options, Standby, TcpLink,
 };
 
 /// Answers `quota` envelopes on each connection, and then sends half of an envelope and hangs up.
@@ -294,7 +294,7 @@ fn a_crash_just_after_a_healings_advance_leaves_no_file_that_stops_a_boot() {
 }
 
 #[test]
-fn a_healing_outlives_the_close_that_timed_out_for_the_mesh() {
+fn a_healing_outlives_a_close_that_is_dropped_in_an_outage() {
     let (mesh, dir) = (MemoryMesh::new(0), tempfile::tempdir().unwrap());
     let agent = agent(&mesh, usize::MAX);
     let settings = serde_json::to_vec(&HostSettings { agent, timeout_s: Some(3.0) }).unwrap();
@@ -304,7 +304,16 @@ fn a_healing_outlives_the_close_that_timed_out_for_the_mesh() {
     fs::remove_file(&files(dir.path())[0]).unwrap();
     let (outage, began) = (mesh.cell(), Instant::now());
     let head = outage.volumes.clone();
-    assert_eq!(volume.close(), Err(Error::Unavailable(Stall::Unhealed)));
+    let handle = volume.pipelined().clone();
+    drop(volume);
+    let mut close = Box::pin(handle.close());
+    // Well past the timeout, by when the close has found the damage.
+    while began.elapsed() < Duration::from_secs(5) {
+        let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+        assert!(close.as_mut().poll(&mut context).is_pending(), "its caller would exit");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    drop(close);
     drop(outage);
     while mesh.cell().volumes == head {
         assert!(began.elapsed() < Duration::from_secs(120), "it does not heal");
