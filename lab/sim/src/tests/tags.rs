@@ -7,8 +7,10 @@ use crate::keys;
 use crate::mesh::AdminCaller;
 use crate::plan::Plan;
 use crate::rng::{SeededRng, ms};
+use crate::sweep::on_all_cores;
 use crate::world::{Checked, World};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::{Hash, VolumeId};
 use tallyguard_protocol::naming::{EntryStep, EntryTicket, Tag, VolumeCreation, VolumeEntry};
@@ -185,9 +187,12 @@ fn play(seed: u64) -> Checked<usize> {
 }
 
 fn play_all(seeds: std::ops::Range<u64>) {
-    let won =
-        seeds.clone().map(|seed| play(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}")));
-    assert!(won.sum::<usize>() > seeds.count(), "hardly any name was won");
+    let won = AtomicUsize::new(0);
+    on_all_cores(seeds.clone(), |seed| {
+        let names = play(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+        won.fetch_add(names, Ordering::Relaxed);
+    });
+    assert!(won.into_inner() > seeds.count(), "hardly any name was won");
 }
 
 #[test]
