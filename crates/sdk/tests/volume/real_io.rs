@@ -15,8 +15,8 @@ use tallyguard_sdk::enclave::{Dir, Enclave};
 use tallyguard_sdk::protocol::Digest;
 use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
 use tallyguard_sdk::{
-    BootFiles, Code, Completion, Directory, Disk, DiskOp, DiskReply, Ends, Error, FileKind,
-    FileName, Fingerprint, HostSettings, Link, Options, Standby, TcpLink,
+    BootFiles, Code, Completion, Directory, Disk, DiskOp, DiskReply, Ends, FileKind, FileName,
+    Fingerprint, HostSettings, Link, Options, Standby, TcpLink,
 };
 
 /// Answers `quota` envelopes on each connection, and then sends half of an envelope and hangs up.
