@@ -2,11 +2,11 @@
 
 use super::{BINARY, Load, Process, Slot, Written, tallyguard};
 use std::collections::VecDeque;
+use std::net::UdpSocket;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
 use tempfile::TempDir;
 
 const DONE: &str = "-- the block has ended --";
@@ -62,10 +62,23 @@ fn as_rehearsed(line: &str) -> String {
     }
 }
 
+/// A part of the loopback range that no other test has, in any process, while the socket is open.
+fn claim_a_network() -> (String, UdpSocket) {
+    // At random, so that one whose last user is still exiting is seldom taken.
+    let networks = std::iter::repeat_with(|| {
+        format!("127.{}.{}.", rand::random_range(1..128), rand::random::<u8>())
+    });
+    let claim =
+        |network: String| Some((UdpSocket::bind(format!("{network}254:7400")).ok()?, network));
+    let (socket, network) = networks.take(100).find_map(claim).expect("no network is free");
+    (network, socket)
+}
+
 pub struct Rehearsal {
     shell: Process,
     /// Takes the place of `127.0.0.`, so that rehearsals share no address.
     network: String,
+    _claim: UdpSocket,
     blocks: VecDeque<String>,
     /// Applied to every command.
     edits: &'static [(&'static str, &'static str)],
@@ -99,10 +112,8 @@ impl Rehearsal {
 
     /// An empty directory, with this `tallyguard` on the path. The pages are run for three seats.
     pub fn with_binary(binary: &Path) -> Self {
-        static STARTED: AtomicU32 = AtomicU32::new(0);
         let (_slot, dir) = (Slot::take(), tempfile::tempdir().unwrap());
-        let unique = std::process::id() * 32 + STARTED.fetch_add(1, Ordering::Relaxed);
-        let network = format!("127.{}.{}.", 1 + unique / 256 % 254, unique % 256);
+        let (network, _claim) = claim_a_network();
 
         let path = std::env::var("PATH").unwrap();
         let path = format!("{}:{path}", binary.parent().unwrap().display());
@@ -116,6 +127,7 @@ impl Rehearsal {
         let mut rehearsal = Self {
             shell,
             network,
+            _claim,
             blocks: VecDeque::new(),
             edits: &TO_THREE_SEATS,
             host: "host-1",
