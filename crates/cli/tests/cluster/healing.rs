@@ -151,7 +151,7 @@ fn an_owner_with_no_room_to_heal_does_not_exit_until_it_has_some() {
 fn a_sample_that_finds_damage_as_it_closes_in_an_outage_says_so_and_heals_afterwards() {
     let mesh = Dev::start(&["--nodes", "3"]);
     let disk = mesh.scratch("disk");
-    let mut kv = Program::start(mesh.run_command("kv", "v", &disk).arg("--timeout=5")).booted();
+    let mut kv = Program::start(mesh.run_command("kv", "v", &disk).arg("--timeout=10")).booted();
     kv.put("key", "acked");
     let nodes = [0, 1, 2].map(|index| mesh.node_pid(index));
     nodes.into_iter().for_each(freeze);
@@ -159,7 +159,7 @@ fn a_sample_that_finds_damage_as_it_closes_in_an_outage_says_so_and_heals_afterw
     kv.process.end_input();
     kv.process.await_error_line("Keep this program running until the mesh");
     // Past its timeout.
-    std::thread::sleep(std::time::Duration::from_secs(7));
+    std::thread::sleep(std::time::Duration::from_secs(12));
     nodes.into_iter().for_each(|node| signal(node, Signal::CONT));
     assert_eq!(kv.finish(), Some(0));
     assert_eq!(mesh.kv("v", &disk).booted().get("key").unwrap(), "acked");

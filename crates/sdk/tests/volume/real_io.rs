@@ -297,7 +297,7 @@ fn a_crash_just_after_a_healings_advance_leaves_no_file_that_stops_a_boot() {
 fn a_healing_outlives_a_close_that_is_dropped_in_an_outage() {
     let (mesh, dir) = (MemoryMesh::new(0), tempfile::tempdir().unwrap());
     let agent = agent(&mesh, usize::MAX);
-    let settings = serde_json::to_vec(&HostSettings { agent, timeout_s: Some(3.0) }).unwrap();
+    let settings = serde_json::to_vec(&HostSettings { agent, timeout_s: Some(10.0) }).unwrap();
     let volume =
         Volume::open_in(Enclave { settings, ..enclave(&mesh, agent, dir.path()) }).unwrap();
     volume.put("a", "1").unwrap();
@@ -308,7 +308,7 @@ fn a_healing_outlives_a_close_that_is_dropped_in_an_outage() {
     drop(volume);
     let mut close = Box::pin(handle.close());
     // Well past the timeout, by when the close has found the damage.
-    while began.elapsed() < Duration::from_secs(5) {
+    while began.elapsed() < Duration::from_secs(12) {
         let mut context = std::task::Context::from_waker(std::task::Waker::noop());
         assert!(close.as_mut().poll(&mut context).is_pending(), "its caller would exit");
         std::thread::sleep(Duration::from_millis(10));
