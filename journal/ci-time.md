@@ -37,3 +37,40 @@ the builds and then the clusters, which took 340 s alone: about 11 minutes, by e
 
 One test failed, on a fault of the product. `dev` installs a charter twice in a recovery, and found its own lock still held,
 most likely by a child of another thread that had forked and not yet reached `exec`. The lock is now freed explicitly.
+
+## From 37 minutes to 19
+
+By release 0.6 it took 37 minutes. Its phases had barriers between them, each group ran its test binaries one after another, and only ten meshes ran at once.
+The cluster tests used a fifth of a core each, by their own count, and so mostly waited.
+
+| Change or option | Outcome |
+|---|---|
+| **Nextest, in three groups** | Chosen after all. Its one queue has no idle end for each binary, takes the long tests first, and records each test's time. It also limits the meshes, which was the objection above. |
+| **24 meshes at once, and three places for a test that loads its mesh** | The 1,022 cluster tests take 536 s beside everything else. With 16 at once and a load of up to 250, 949 of 950 had passed. |
+| **No barriers, and a niceness for each step** | The simulator takes what the others leave, so the cores are busy until the last minute. |
+| **The archive's image is one of the two that are compared** | One release build fewer. The image that is shipped is now the one that is checked. |
+| **Each earlier release is built once on a machine** | Those of 0.4 and 0.5 took 21 and 26 minutes of processor time, so a new machine needs about two minutes more for the three. |
+| **The 2,920 seeds of tagged cells use every core** | That test ended the run, alone on one core, for 995 s on a crowded machine. It now takes 137 s. |
+| Ten workers for `pytest`, where there were four | The step takes 376 s. |
+| A profile for the simulator, with level 3 and thin LTO | Two sweeps took 61 s of processor time in place of 76, but its build took 21 minutes of it. That would gain about a minute, so it was left out. `perf` showed no function above 5%. |
+
+The changes were not timed one by one, since a run needs the whole machine. One run on 32 otherwise idle cores, with the earlier releases and the tools already built, took 19 min 3 s.
+Its lint step stopped early, and the same lints ran beside it by hand.
+
+| Step | From, s | To, s | Processor time, s |
+|---|---|---|---|
+| Building the tests | 6 | 164 | 2,741 |
+| Clusters | 164 | 709 | 2,825 |
+| The other crates | 164 | 547 | 1,959 |
+| C and Python | 6 | 902 | 2,041 |
+| The install, the guides and the image | 6 | 1,076 | 7,332 |
+| The simulator | 164 | 1,143 | 13,631 |
+
+All of it is 523 minutes of processor time, or over 16 minutes of 32 cores. So only less work can shorten it much, and the simulator's long sweeps are nearly half.
+
+### What went wrong
+
+- Rehearsals took their loopback addresses from the process's id. With a process for each test that gave only 2,032 networks, and two tests met on one. Each now holds a socket as its claim.
+- Nextest hides the output of a test that passes, and so hid which tests had been skipped. The script now takes those lines from the record of the run.
+- `cargo test --doc` overrides `doctest = false`, and tried to compile the C library's examples as Rust.
+- The test of the recovery checklist gave `recover` one second to open a cell, and failed at a load of over 200. Only the runs that are to give up now have that timeout.
