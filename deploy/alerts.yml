@@ -284,7 +284,7 @@ groups:
           summary: "{{ $labels.instance }} turns clients away. Raise its limit on open files."
           description: >-
             The relay is at its limit on clients. Raise its limit on open files, or add a gateway.
-          runbook: crates/host/src/design.md#limits
+          runbook: crates/host/relay/src/design.md#limits
       - alert: TallyguardForgedAnswers
         expr: increase(tallyguard_relay_complaints_total[10m]) > 0
         labels: { severity: ticket }
@@ -293,7 +293,7 @@ groups:
           description: >-
             Programs complain of forged answers, which they have not acted on. Suspect a node's host, a gateway or the
             network. A host can also complain falsely.
-          runbook: crates/host/src/design.md#forged-answers
+          runbook: crates/host/relay/src/design.md#forged-answers
 
   - name: tallyguard-attacks
     rules:

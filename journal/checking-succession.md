@@ -19,7 +19,7 @@ changes to the design.
 The first gave records that begin with their key, and the second gave lines. It also showed that a waiver's signers must vouch until
 *every* holder has enrolled again, and that enrolling must forget the last plan.
 
-Then those fifty lines were deleted. [The model](../crates/succession/tests/model) now makes a real signed proposal, confirmation and
+Then those fifty lines were deleted. [The model](../crates/operator/recovery-rules/tests/model) now makes a real signed proposal, confirmation and
 answer for each identity, and runs the library's records on them, once for each distinct input. In five sets of bounds the
 number of states stayed exactly the same, which was good evidence that the library was the design. A flaw is
 played by editing the stored record around the real rule, so the library has no switch for it.

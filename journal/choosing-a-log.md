@@ -27,7 +27,7 @@ a running majority, spread over the zones and then as close to the old voters as
 
 ## The model
 
-[`log_choice_model`](../crates/protocol/tests/log_choice_model) runs Raft on three voters and a spare, with voters taking effect when
+[`log_choice_model`](../crates/common/protocol/tests/log_choice_model) runs Raft on three voters and a spare, with voters taking effect when
 applied, as in the library that the nodes use. One write bypasses the log, beside one change of voters or one claim. In each state the
 power is cut, and the product's `choose_log` is run on every set of honest logs, and again with the other hosts showing any log that
 any leader ever had.

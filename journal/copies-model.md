@@ -14,7 +14,7 @@ A *group* is six machines, two in each of three zones. One in each zone is a vol
 2. An owner advances only with receipts from two zones. It takes the group from the volume's own files, whatever an older manifest says.
 3. No two instances write to one file.
 4. A store mends itself from any peer, and checks the hashes.
-5. A store deletes only files that are dead under a record which the mesh has had, however long ago. [The format](../crates/sdk/src/format/volume-format.md) defines that by the epoch and the *mark*.
+5. A store deletes only files that are dead under a record which the mesh has had, however long ago. [The format](../crates/program/sdk/src/format/volume-format.md) defines that by the epoch and the *mark*.
 6. A replaced segment stays in the inventory until its last reader ends.
 7. A store that is no home drops its copy only with all three homes' receipts for a head, and only if it holds nothing live past that head.
 8. An owner sends *beats* to all six stores, but only while it reaches copies in two zones. A standby takes over only if four stores miss the beats, and it has receipts from two zones itself.

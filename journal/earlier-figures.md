@@ -145,7 +145,7 @@ second, third and fourth rows every 101st volume's history was also checked.
 The cell was offered 4,000,000 writes a second for 4 s, with 2,000,000 before and after. It acked them all, partly because
 more writes then share an advance. Each second's p99 was 36 to 142 ms, and was back at 8.4 ms one second after the end.
 Relays hedged about 4% of the writes, and the largest node took 167 MiB. This has not been measured since relays got
-[their windows](../crates/host/src/design.md#overload).
+[their windows](../crates/host/relay/src/design.md#overload).
 
 ## On one machine
 

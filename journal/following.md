@@ -19,7 +19,7 @@ The pin was there for a reason: it is what kept a host from running a program ag
 
 ## The model
 
-We wrote [the model](../crates/protocol/tests/following_model) first. It has one volume, two cells, two moves, two signing keys of which the older may be stolen, recoveries from any old log,
+We wrote [the model](../crates/common/protocol/tests/following_model) first. It has one volume, two cells, two moves, two signing keys of which the older may be stolen, recoveries from any old log,
 and hosts that keep every identity running. Each step is played with a manifest that follows, and with pinned manifests that the owner signs again after each recovery.
 It asks whether the first can boot on an identity where the second cannot. It has 316,335 states with two recoveries, and 10,157,314 with three. The second and third options above fail in it, as does the first, and so do two more flaws:
 

@@ -5,7 +5,7 @@ only sound copy of a key-value state was in the memory that it wiped. [Keeping t
 log at each append (87 to 110 ms at 256 MiB), and X442 still broke it.
 
 **The choice.** The owner writes its state afresh. Finding damage late then costs nothing unless the owner ends first, so the cheap checks are enough.
-[The format](../crates/sdk/src/format/volume-format.md#healing) has the steps. A healing reuses the checkpoint of writes that go into no log, so no format changed.
+[The format](../crates/program/sdk/src/format/volume-format.md#healing) has the steps. A healing reuses the checkpoint of writes that go into no log, so no format changed.
 
 ## What the first design lacked
 

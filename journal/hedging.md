@@ -6,7 +6,7 @@
 
 Any voter can ack, so a failed node or gateway costs only the time that a relay takes to go elsewhere. Probes took 140 ms to give up on a silent
 link. A fixed, short timeout would be quick, but a prototype that had one collapsed under overload. So a relay *races* a few late requests on
-another link, leaves a link that loses, and pays for each copy from a budget that only answers fill. [The manual](../crates/host/src/design.md#hedging) has the rules.
+another link, leaves a link that loses, and pays for each copy from a budget that only answers fill. [The manual](../crates/host/relay/src/design.md#hedging) has the rules.
 
 ## Failing over
 

@@ -50,7 +50,7 @@ directory. Such a log has no marks, and nor have its peers'. If a majority's old
 
 ## Checks
 
-- [`log_choice_model`](../crates/protocol/tests/log_choice_model): however many hosts show old logs, nothing is lost if each of those
+- [`log_choice_model`](../crates/common/protocol/tests/log_choice_model): however many hosts show old logs, nothing is lost if each of those
   is witnessed, even by a log that is old itself. With marks ignored, or with one old log unwitnessed, the model finds a loss in five steps.
   It takes the marks as given, and has no heartbeats.
 - The simulator has the heartbeats. Its signers now also sign any plan whose old logs are all witnessed, and no plan may call a whole

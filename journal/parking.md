@@ -1,7 +1,7 @@
 # Parking in the core
 
 [The model](parking-model.md) left open how a launch becomes a member that is not itself, and when it should. This page has those
-choices, and what the simulator made of them. [The manual](../crates/mesh/src/parking/design.md) has the result.
+choices, and what the simulator made of them. [The manual](../crates/cell/node-core/src/parking/design.md) has the result.
 
 ## Choices
 

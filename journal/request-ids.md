@@ -7,7 +7,7 @@ two racers could both succeed, a silent cell gave exit 0 with a warning, and a n
 
 They had one root. A retry and a second tenant send the same command, and the tools guessed which it was from how far the first had come.
 Now the caller says so, with `--request`. Exit 0 means that no other command has the name, and the command wins every name before it writes a manifest.
-[The tools' design](../crates/ops/src/design.md#entering-new-volumes) has the rules.
+[The tools' design](../crates/operator/ops/src/design.md#entering-new-volumes) has the rules.
 
 ## Options
 

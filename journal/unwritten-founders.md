@@ -10,7 +10,7 @@ that no rule of the plan can tell the two apart. So the cell must put the fact i
 
 Before the activation, a change of voters gives that founder's vote to its seat's vacant member, whose log a plan knows to be empty.
 
-[`log_choice_model`](../crates/protocol/tests/log_choice_model) came first. It lets the founder write, vote and ack at any time, and
+[`log_choice_model`](../crates/common/protocol/tests/log_choice_model) came first. It lets the founder write, vote and ack at any time, and
 finds no loss. So safety does not rest on the founder having written nothing: this is an ordinary change of voters, to a member that
 never runs. That held in 44,314 states with a write and two terms. The model also shows the gain, that one log then makes a plan.
 

@@ -9,7 +9,7 @@ the counters, a log's start and a checkpoint's hash were all encrypted. Segments
 ## What we chose
 
 The digest is a hash of the stored bytes with no secret. Each record has a clear part, and each log's first record lists every other
-file. [The format](../crates/sdk/src/format/volume-format.md) has the bytes, and `crates/layout` reads them.
+file. [The format](../crates/program/sdk/src/format/volume-format.md) has the bytes, and `crates/layout` reads them.
 
 | Question | Options | Why |
 |---|---|---|

@@ -14,7 +14,7 @@ and missed two things that it only *knew*: [the marks that it had heard](bugs/W6
 The test sees only the structs below, and not those inside them. A field may be dropped if a joiner, which never had it, is as safe. It must be kept if a peer, a program or a
 recovery may rely on it.
 
-## [`Node`](../crates/mesh/src/node/mod.rs)
+## [`Node`](../crates/cell/node-core/src/node/mod.rs)
 
 | Fields | After a resume |
 |---|---|
@@ -30,7 +30,7 @@ recovery may rely on it.
 | `forgot_dropped_launches` | It deletes them again, once it has caught up. |
 | `last_heartbeat`, `next_heartbeat`, `hint`, `out` | Timers, and output that is lost as on a broken link |
 
-## [`Parking`](../crates/mesh/src/node/parking.rs)
+## [`Parking`](../crates/cell/node-core/src/node/parking.rs)
 
 | Fields | After a resume |
 |---|---|
@@ -39,7 +39,7 @@ recovery may rely on it.
 | `speakers` | Heard again with each heartbeat. An earlier launch of a peer has stopped, so its messages are only late. |
 | `resumer`, `outbox`, `askers`, `asked_for`, `resumed`, `resumed_at`, `arrival`, `noted`, `lacks_keeper`, `lacks_log`, `has_unfit_log` | The launch's own dealings with its keeper |
 
-## [`Member`](../crates/mesh/src/member/mod.rs)
+## [`Member`](../crates/cell/node-core/src/member/mod.rs)
 
 | Fields | After a resume |
 |---|---|
@@ -55,7 +55,7 @@ recovery may rely on it.
 | `sync_probe`, `disk_trial`, `change_due_since` | A leader's. It resumes as a follower, and probes anew in a new term. |
 | `links`, `round_trip`, `touch`, `catch_up`, `told_applied`, `roll_call_after_pause`, `is_returning`, `voters_up`, `leader_watch`, `watched_term`, `doubted_term`, `failing_voters`, `opinions`, `disk_has_failed`, `next_tick` | Health and timers. Only progress depends on them. |
 
-## [`Consensus`](../crates/mesh/src/consensus/mod.rs)
+## [`Consensus`](../crates/cell/node-core/src/consensus/mod.rs)
 
 | Fields | After a resume |
 |---|---|
@@ -67,7 +67,7 @@ recovery may rely on it.
 | `logged`, `records_being_stored` | The log starts anew from a checkpoint. |
 | `election`, `stall`, `last_leader`, `is_overruled`, `silent_ticks`, `elections`, `may_yield`, `unmet` | When to campaign, and a count. Only progress depends on them. |
 
-## [`WritePath`](../crates/mesh/src/write_path/mod.rs)
+## [`WritePath`](../crates/cell/node-core/src/write_path/mod.rs)
 
 | Fields | After a resume |
 |---|---|
@@ -77,7 +77,7 @@ recovery may rely on it.
 | `held_votes`, `effects` | They had not left. |
 | `me`, `duty`, `situation`, `largest_round` | Its id, and hints |
 
-## [`Coordinator`](../crates/mesh/src/quorum/coordinator.rs)
+## [`Coordinator`](../crates/cell/node-core/src/quorum/coordinator.rs)
 
 | Fields | After a resume |
 |---|---|
@@ -86,7 +86,7 @@ recovery may rely on it.
 | `applied` | Heard again. Claims are held until then. |
 | `me`, `trials`, `has_finished_trial`, `last_round_timing` | Its id, and timings |
 
-## [`Thread`](../crates/node/src/log/thread.rs)
+## [`Thread`](../crates/cell/node/src/log/thread.rs)
 
 | Fields | After a resume |
 |---|---|
@@ -99,7 +99,7 @@ recovery may rely on it.
 | `marker`, `sizes`, `tell` | The same in every launch |
 | `writer`, `pause`, `due`, `close_at`, `segments`, `segment_bytes` | Of one run of the log. The launch starts another. |
 
-## [`NotedLog`](../crates/node/src/log/note.rs)
+## [`NotedLog`](../crates/cell/node/src/log/note.rs)
 
 | Fields | After a resume |
 |---|---|

@@ -28,7 +28,7 @@ launches.
 A node cannot tell an old frame that it has never seen from a new one. So a host that had recorded many launches of one machine could spend that machine's allowance:
 25 ms for each hello at each node, and 5 ms for each of a launch's first requests. The machine's boots waited a minute for each thousand.
 
-**Fix.** A launch [dates](../../crates/protocol/src/wire-format.md#dates) its hello, and each request that follows a "busy". Once an account is spent, a recent date opens a second one. A hello's date is signed, and a request's is under its MAC.
+**Fix.** A launch [dates](../../crates/common/protocol/src/wire-format.md#dates) its hello, and each request that follows a "busy". Once an account is spent, a recent date opens a second one. A hello's date is signed, and a request's is under its MAC.
 Older nodes overlook both, so no format changed. A false clock harms only its own host's programs, or has its own node refuse them.
 
 **Rejected, on paper.** A nonce of the node's. It needs another round trip, a new handshake, and room in each frame, since a boot's requests may reach any node.

@@ -161,9 +161,9 @@ pub struct Confirm {
 impl Confirm {
     /// Shows what is about to happen, and goes on only with --yes or once `word` is typed.
     pub fn ask(&self, meaning: &str, word: &str) -> anyhow::Result<()> {
-        tallyguard_serve::logging::flush();
+        tallyguard_daemon::logging::flush();
         // The queue may drop a line, and nobody should answer a question that was not shown.
-        eprintln!("{}", tallyguard_serve::logging::styled(meaning));
+        eprintln!("{}", tallyguard_daemon::logging::styled(meaning));
         if self.yes {
             return Ok(());
         }

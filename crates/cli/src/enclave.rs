@@ -17,12 +17,12 @@ pub fn entry() -> Option<fn() -> ExitCode> {
                 crate::allocator::keep_large_blocks_off_the_heap();
                 tallyguard_node::main(DefaultPlatform::default())
             }),
-            "verify" => Some(tallyguard_programs::verifier::main),
-            name => tallyguard_programs::sample(name)
+            "verify" => Some(tallyguard_samples::verifier::main),
+            name => tallyguard_samples::sample(name)
                 .or(controls::entry(name))
                 .or(test_node::entry(name).inspect(|_| crate::aborts::stop_the_node_in_order())),
         },
-        [first, name, ..] if first == "enclave" => tallyguard_programs::sample(name.to_str()?),
+        [first, name, ..] if first == "enclave" => tallyguard_samples::sample(name.to_str()?),
         _ => None,
     }
 }

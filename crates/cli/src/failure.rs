@@ -11,8 +11,8 @@ use tallyguard_platform::LaunchError;
 use tallyguard_protocol::founding::DraftError;
 use tallyguard_protocol::order::OrderRefused;
 use tallyguard_protocol::signed::Untrusted;
+use tallyguard_recovery_rules::SuccessionError;
 use tallyguard_sdk::Code;
-use tallyguard_succession::SuccessionError;
 
 const EXIT_FAILED: u8 = 1;
 const EXIT_USAGE: u8 = 2;
@@ -50,7 +50,7 @@ pub fn report(error: &anyhow::Error, output: OutputMode) -> u8 {
     if let Some(&Exit(exit)) = error.downcast_ref() {
         return exit;
     }
-    tallyguard_serve::logging::say(format_args!("error: {error:#}"));
+    tallyguard_daemon::logging::say(format_args!("error: {error:#}"));
     if output.json {
         print_json(error);
     }
@@ -84,7 +84,7 @@ pub fn print_beside(
 }
 
 pub fn exit_on_bad_arguments(error: clap::Error) -> ! {
-    tallyguard_service::output::exit_on_bad_arguments(&error, || {
+    crate::service::output::exit_on_bad_arguments(&error, || {
         print_json(&Failure::usage(&error).into())
     })
 }

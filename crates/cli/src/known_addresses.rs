@@ -19,7 +19,7 @@ const BETWEEN_SAVES: Duration = Duration::from_millis(250);
 pub fn keep(mesh: Option<&Path>) -> io::Result<()> {
     let home = std::env::var_os("CACHE_DIRECTORY").map(PathBuf::from);
     let Some(dir) = home.as_deref().or(mesh).map(|home| home.join(DIR)) else { return Ok(()) };
-    tallyguard_serve::recall_names(load(&dir));
+    tallyguard_daemon::recall_names(load(&dir));
     thread::Builder::new().name("addresses".into()).spawn(move || save_changes(&dir)).map(drop)
 }
 
@@ -36,7 +36,7 @@ fn save_changes(dir: &Path) {
     let mut dealt_with = BTreeMap::new();
     loop {
         thread::sleep(BETWEEN_SAVES);
-        for (name, found) in tallyguard_serve::known_names() {
+        for (name, found) in tallyguard_daemon::known_names() {
             // A name server may give them in another order each time.
             let mut sorted = found.clone();
             sorted.sort();

@@ -5,8 +5,8 @@ use std::process::ExitStatus;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
+use tallyguard_daemon::logging;
 use tallyguard_platform::Running;
-use tallyguard_serve::logging;
 
 /// Calls `wait`. It warns if the program has not opened its volume after `patience`, or at its exit.
 pub fn while_waiting(

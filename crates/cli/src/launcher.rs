@@ -27,7 +27,7 @@ pub struct Launcher {
 impl Launcher {
     pub fn new(mesh: &MeshDir, on: &MachineArg, timeout: Duration) -> Result<Self> {
         let ProgramHost { machine, agent } = ProgramHost::on(mesh, on.machine.clone())?;
-        let agent = tallyguard_serve::resolve(&agent)?;
+        let agent = tallyguard_daemon::resolve(&agent)?;
         let settings = HostSettings { agent, timeout_s: Some(timeout.as_secs_f64()) };
         let timeout = timeout.max(LEAST_LAUNCH_TIMEOUT);
         Ok(Self { machine, settings: serde_json::to_value(settings)?, timeout })

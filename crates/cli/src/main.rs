@@ -12,13 +12,14 @@ mod failure;
 mod known_addresses;
 mod launch_warnings;
 mod launcher;
+mod service;
 mod stopping;
 mod table;
 mod trust;
 
 use clap::Parser;
+use service::{output, signals};
 use std::process::ExitCode;
-use tallyguard_service::{output, signals};
 
 /// Rollback and fork protection for the sealed state of enclave programs.
 #[derive(Parser)]

@@ -1,10 +1,13 @@
 //! `tallyguard-platform`: the command `tallyguard platform`, with only trusted crates in it.
 
+#[allow(dead_code, reason = "`tallyguard` uses the rest")]
+mod service;
+
 use clap::Parser;
+use service::output::{OutputFlags, exit_on_bad_arguments};
+use service::platform;
 use std::process::ExitCode;
 use tallyguard_platform::shim;
-use tallyguard_service::output::{OutputFlags, exit_on_bad_arguments};
-use tallyguard_service::platform;
 
 /// Run this machine's platform, which stands in for enclave hardware.
 #[derive(Parser)]

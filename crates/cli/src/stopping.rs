@@ -8,8 +8,8 @@ use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
+use tallyguard_daemon::logging::say;
 use tallyguard_platform::Running;
-use tallyguard_serve::logging::say;
 
 /// Call it before the launch, or the program could be serving while a stop still kills it at once.
 pub fn catch_stops() -> io::Result<Signals> {

@@ -17,7 +17,7 @@ use tallyguard_ops::{in_parallel, orders};
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::SeatId;
 use tallyguard_protocol::order::Action;
-use tallyguard_succession::{CellDirectory, Installed, PlanOptions, Proposal};
+use tallyguard_recovery_rules::{CellDirectory, Installed, PlanOptions, Proposal};
 use tallyguard_supervisor::node::{NodeJob, NodeProcess};
 use tallyguard_supervisor::supervisor::FirstLaunch;
 use tempfile::TempDir;

@@ -15,7 +15,7 @@ use std::thread;
 use std::time::{Duration, SystemTime};
 use tallyguard_adversary::mesh::NodeDisk;
 use tallyguard_adversary::net::{Flood, Launcher};
-use tallyguard_serve::resolve;
+use tallyguard_daemon::resolve;
 
 const NAP: Duration = Duration::from_millis(20);
 const SAMPLE: Duration = Duration::from_millis(100);

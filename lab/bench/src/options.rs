@@ -225,7 +225,7 @@ impl Options {
         site: &Site,
         threads: usize,
     ) -> Result<()> {
-        let limit = tallyguard_serve::raise_file_limit()?;
+        let limit = tallyguard_daemon::raise_file_limit()?;
         let nodes: usize = site.cells.iter().map(|cell| cell.nodes.len()).sum();
         let links = if site.gateways.is_empty() {
             // A proxy in this process has both ends of each link that it carries.

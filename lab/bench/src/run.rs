@@ -126,7 +126,7 @@ fn running_baseline(site: &Site, folder: &Path, running: &Running) -> Result<Bas
     // Other parts may be booting already, and a busy leader answers late.
     let leader = (0..10).find_map(|_| site::leader_among(&site::statuses(&cell.nodes)));
     let leader = leader.ok_or_else(|| Unavailable("the mesh's first cell has no leader".into()))?;
-    let far = Far::Node(tallyguard_serve::resolve(&cell.nodes[leader])?, cell.reference.route);
+    let far = Far::Node(tallyguard_daemon::resolve(&cell.nodes[leader])?, cell.reference.route);
     // Every part measures at once, and hundreds of lanes would load the leader.
     let lanes = cell.nodes.len().div_ceil(running.part.of);
     baseline::measure(folder, lanes, far).context("cannot measure the floor")

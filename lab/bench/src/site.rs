@@ -3,7 +3,6 @@
 use anyhow::{Context, Result, ensure};
 use std::time::Duration;
 use tallyguard_control::admin_client::ask;
-use tallyguard_host::Upstreams;
 use tallyguard_ops::manifests::Release;
 use tallyguard_ops::{MeshDir, in_parallel};
 use tallyguard_platform::PlatformRoot;
@@ -18,6 +17,7 @@ use tallyguard_protocol::order::BENCHMARK_PROGRAM;
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::status::NodeStatus;
 use tallyguard_protocol::token::{Credentials, Machine};
+use tallyguard_relay::Upstreams;
 
 /// A node that takes longer to give its status is passed over.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);

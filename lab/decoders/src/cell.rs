@@ -10,7 +10,7 @@ use crate::recording::RECORDING;
 use crate::rejoin::REJOIN;
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
-use tallyguard_mesh::{LogRecord, LogRecordV1, PeerMessage, ReplayedLog};
+use tallyguard_node_core::{LogRecord, LogRecordV1, PeerMessage, ReplayedLog};
 use tallyguard_protocol::admin::AdminReply;
 use tallyguard_protocol::founding::{Charter, Offer, OperatorRecords, draft_recovery};
 use tallyguard_protocol::ids::{Hash, MemberId};

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use tallyguard_mesh::{
+use tallyguard_node_core::{
     AttestedPeer, LogRecord, Node, Output, PeerMessage, RecordCache, Retention, Start,
 };
 use tallyguard_protocol::activation::Activation;

@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 use tallyguard_control::settings::{Addresses, Instruction, Settings, StartMode};
 use tallyguard_enclave::channel;
-use tallyguard_mesh::{Node, Start};
+use tallyguard_node_core::{Node, Start};
 use tallyguard_platform::LaunchRequest;
 use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::admin::AdminRequest;

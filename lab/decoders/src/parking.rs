@@ -7,7 +7,7 @@ use crate::fixture::FIXTURE;
 use crate::recording::RECORDING;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
-use tallyguard_mesh::{
+use tallyguard_node_core::{
     AttestedPeer, Keeper, LinkMemory, LogRecord, Node, Output, PeerMessage, ResumableLog, Start,
 };
 use tallyguard_protocol::cell::Seated;

@@ -4,7 +4,7 @@
 use crate::Target;
 use crate::instant_cell::{InstantCell, Recording};
 use std::sync::LazyLock;
-use tallyguard_mesh::{LogRecord, RecordCache, ReplayedLog};
+use tallyguard_node_core::{LogRecord, RecordCache, ReplayedLog};
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::frame::Caller;
 use tallyguard_protocol::ids::{Digest, VolumeId};

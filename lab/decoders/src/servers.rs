@@ -15,7 +15,7 @@ struct TimeExchange {
 }
 
 static EXCHANGE: LazyLock<TimeExchange> = LazyLock::new(|| {
-    let recorded = include_str!("../../../crates/time/tests/roughenough-2.2.0.txt");
+    let recorded = include_str!("../../../crates/program/time/tests/roughenough-2.2.0.txt");
     let lines = Vec::from_iter(recorded.lines());
     let midpoint: u64 = lines[1].parse().unwrap();
     let said = TimeBounds { lower: midpoint - 5, upper: midpoint + 5 };

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 use tallyguard_check::Call;
-use tallyguard_mesh::LEVEL;
+use tallyguard_node_core::LEVEL;
 use tallyguard_protocol::status::OLDEST_LEVEL;
 
 /// What came of a seed. The same seed and release always give the same.

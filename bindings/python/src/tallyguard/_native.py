@@ -1,4 +1,4 @@
-"""The native part of the SQL driver, from `crates/python`. `_native.pyi` declares it."""
+"""The native part of the SQL driver, from `crates/program/python`. `_native.pyi` declares it."""
 
 import sys
 

@@ -237,7 +237,7 @@ fn report(results: &Results, outputs: OutputArgs, output: OutputMode) -> Result<
         outputs.picture.map(|path| write(&path, picture::over_time(results)?)).transpose()
     };
     let saved = save()
-        .inspect_err(|error| tallyguard_serve::logging::say(format_args!("error: {error:#}")))
+        .inspect_err(|error| tallyguard_daemon::logging::say(format_args!("error: {error:#}")))
         .is_ok();
     if saved && report.failures.is_empty() { Ok(()) } else { Err(Exit(1).into()) }
 }

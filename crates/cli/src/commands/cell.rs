@@ -5,6 +5,7 @@ use crate::output::OutputMode;
 use anyhow::Context;
 use serde_json::json;
 use std::path::Path;
+use tallyguard_daemon::logging::say;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::files::document::Document;
 use tallyguard_ops::policy::zones;
@@ -13,8 +14,7 @@ use tallyguard_ops::succession::{founding, install, signing};
 use tallyguard_ops::volumes::siblings;
 use tallyguard_protocol::cell::RecoveryRule;
 use tallyguard_protocol::founding::Charter;
-use tallyguard_serve::logging::say;
-use tallyguard_succession::Installed;
+use tallyguard_recovery_rules::Installed;
 
 /// Found a cell, move volumes to it or off it, or retire it.
 ///

@@ -7,10 +7,10 @@ use signal_hook::iterator::Signals;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use tallyguard_daemon::logging::say;
 use tallyguard_dev::{CellPlan, LocalMesh, LocalOptions};
 use tallyguard_ops::MeshDir;
 use tallyguard_protocol::cell::{MAX_SEATS, VOTER_COUNTS};
-use tallyguard_serve::logging::say;
 
 /// Run a whole mesh on this machine, with throwaway keys, until it is interrupted.
 ///

@@ -3,12 +3,12 @@ use crate::output::OutputMode;
 use clap::builder::NonEmptyStringValueParser;
 use serde_json::json;
 use std::path::PathBuf;
+use tallyguard_daemon::logging;
 use tallyguard_ops::files::image::NODE_ARGS;
 use tallyguard_ops::manifests::{self, Hints, Newness, Release, below_floors};
 use tallyguard_ops::volumes::{old_cells, without_long_destroyed};
 use tallyguard_pack::Invocation;
 use tallyguard_protocol::ids::CellId;
-use tallyguard_serve::logging;
 
 /// Sign what platforms may launch. Only `program` asks the cells.
 #[derive(clap::Args)]

@@ -30,8 +30,8 @@ mod status;
 mod volume;
 
 use crate::output::OutputMode;
+use crate::service::platform;
 use crate::signals;
-use tallyguard_service::platform;
 
 #[derive(clap::Subcommand)]
 pub enum CliCommand {

@@ -3,8 +3,8 @@ use crate::output::OutputMode;
 use anyhow::Result;
 use serde_json::json;
 use std::path::{Path, PathBuf};
+use tallyguard_daemon::logging;
 use tallyguard_pack::{PackSummary, Recipe, Unpackable};
-use tallyguard_serve::logging;
 
 /// Pack a Python program, its packages and its data into one file, all of which a launch measures.
 ///

@@ -8,11 +8,11 @@ use std::ffi::OsString;
 use std::fs::File;
 use std::num::NonZeroUsize;
 use std::time::Duration;
+use tallyguard_daemon::logging::say;
 use tallyguard_ops::asking::attendance::Attendance;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::files::config::{Name, SeatConfig};
 use tallyguard_ops::rollout::{self, Hook, Rollout};
-use tallyguard_serve::logging::say;
 
 /// Roll a release over the nodes of every cell, with a canary, and a permit for each voter.
 ///

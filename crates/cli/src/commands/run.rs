@@ -164,7 +164,7 @@ fn sign(mesh: &MeshDir, args: &Args, volume: String) -> Result<SignedManifest> {
 
 impl ProgramArg {
     fn parse(text: &str) -> Result<Self, &'static str> {
-        match tallyguard_programs::sample(text) {
+        match tallyguard_samples::sample(text) {
             Some(_) => Ok(Self::Sample(text.into())),
             None if text.contains('/') => Ok(Self::Image(text.into())),
             None => Err("choose kv, limiter, sql or vault, or give a path with a `/` in it"),
@@ -184,7 +184,7 @@ impl ProgramArg {
                 Err(Failure::usage(format!("{name} takes no files")).into())
             }
             Self::Sample(name) => {
-                tallyguard_programs::check_args(name, args).map_err(|why| {
+                tallyguard_samples::check_args(name, args).map_err(|why| {
                     if !why.use_stderr() {
                         why.exit();
                     }

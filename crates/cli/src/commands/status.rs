@@ -3,7 +3,7 @@ use crate::output::OutputMode;
 use crate::table::{or_dash, table};
 use std::time::Duration;
 use tallyguard_dev::{Throwaway, with_local_details};
-use tallyguard_mesh::LEVEL;
+use tallyguard_node_core::LEVEL;
 use tallyguard_ops::asking::status::{self, CellStatus, CellVerdict, NodeReport, Placement};
 use tallyguard_protocol::ids::MachineTag;
 use tallyguard_protocol::leavers::leaver_in;

@@ -234,7 +234,7 @@ fn assert_leaves_the_port_free<T>(port: u16, dial: impl FnOnce(SocketAddr) -> T)
     let _caller = dial(address);
     eventually("it has dialled", || (dials() != before).then_some(()));
     // This is well short of the minute for which a closed connection keeps its port.
-    assert!((0..15).any(|_| tallyguard_serve::bind(address).is_ok()), "port {port} is taken");
+    assert!((0..15).any(|_| tallyguard_daemon::bind(address).is_ok()), "port {port} is taken");
 }
 
 #[test]
@@ -255,7 +255,7 @@ fn no_caller_keeps_a_servers_port_by_connecting_to_itself() {
         ]))
     });
     for (port, ip) in [(40006, [127, 0, 0, 1]), (40008, [0; 4])] {
-        let dial = |_| tallyguard_serve::connect(&[(ip, port).into()], Duration::from_secs(60));
+        let dial = |_| tallyguard_daemon::connect(&[(ip, port).into()], Duration::from_secs(60));
         assert_leaves_the_port_free(port, dial);
     }
 }

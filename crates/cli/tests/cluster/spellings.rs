@@ -3,7 +3,7 @@
 use crate::support::{BINARY, Local, Outcome, Program, TIMEOUT, run};
 use std::fs;
 use tallyguard_dev::CellPlan;
-use tallyguard_mesh::LEVEL;
+use tallyguard_node_core::LEVEL;
 use tallyguard_ops::manifests::{self, Release};
 use tallyguard_ops::orders;
 use tallyguard_ops::records::register::{Home, Register, RegisterEntry};

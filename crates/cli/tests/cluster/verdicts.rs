@@ -31,7 +31,7 @@ fn hosts_that_replay_all_that_a_healthy_cell_said_prove_nothing() {
     let mesh = three_nodes();
     let said = |node: &tallyguard_dev::LocalNode| {
         let challenge =
-            tallyguard_succession::Challenge::new(tallyguard_protocol::ids::Hash::random());
+            tallyguard_recovery_rules::Challenge::new(tallyguard_protocol::ids::Hash::random());
         let ask = |request| ask(&node.addresses.client.to_string(), request, TIMEOUT).unwrap();
         let request = challenge.request();
         let is_signed = |reply: &AdminReply| matches!(reply, AdminReply::Inspection(_));

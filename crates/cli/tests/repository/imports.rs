@@ -3,7 +3,7 @@
 //! A module and its submodules are one unit, and may use each other. Modules with the same parent
 //! may not import each other in a circle, whether directly or through a re-export.
 
-use crate::{entries, read, root};
+use crate::{product_crates, read};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use syn::visit::{self, Visit};
@@ -125,7 +125,7 @@ impl Modules {
 
 #[test]
 fn no_modules_of_the_product_import_each_other_in_a_circle() {
-    for dir in entries(&root().join("crates")) {
+    for dir in product_crates() {
         assert_eq!(Modules::of(&dir.join("src")).circular_imports(), [""; 0], "{dir:?}");
     }
 }

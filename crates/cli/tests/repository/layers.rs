@@ -1,35 +1,34 @@
 //! Dependencies run one way, so that no trusted crate comes to rest on an untrusted one.
 
-use crate::{entries, read, root};
+use crate::{all_crates, entries, product_crates, read, root};
 use std::path::{Path, PathBuf};
 use toml::Table;
 
 /// A crate may use only those before it. The trusted ones end with `node`.
-const PRODUCT: [&str; 24] = [
-    "protocol",
-    "layout",
-    "io",
-    "enclave",
-    "platform",
-    "sdk",
-    "sqlite",
-    "time",
-    "channel",
-    "https",
-    "c",
-    "python",
-    "programs",
-    "succession",
-    "mesh",
-    "serve",
-    "service",
-    "control",
-    "node",
-    "host",
-    "pack",
-    "ops",
-    "supervisor",
-    "dev",
+const PRODUCT: &[&str] = &[
+    "common/protocol",
+    "common/layout",
+    "common/io",
+    "common/enclave",
+    "host/platform",
+    "program/sdk",
+    "program/sqlite",
+    "program/time",
+    "program/channel",
+    "program/https",
+    "program/c",
+    "program/python",
+    "program/samples",
+    "operator/recovery-rules",
+    "cell/node-core",
+    "common/daemon",
+    "cell/control",
+    "cell/node",
+    "host/relay",
+    "operator/pack",
+    "operator/ops",
+    "host/supervisor",
+    "operator/dev",
 ];
 
 /// What a crate is built with, which leaves out what only its tests use.
@@ -47,11 +46,12 @@ fn siblings(dir: &Path) -> Vec<String> {
 
 #[test]
 fn each_crate_of_the_product_uses_only_those_below_it() {
-    for dir in entries(&root().join("crates")).iter().filter(|dir| !dir.ends_with("cli")) {
+    for dir in product_crates().iter().filter(|dir| !dir.ends_with("cli")) {
         let place = PRODUCT.iter().position(|name| dir.ends_with(name));
         let below = &PRODUCT[..place.unwrap_or_else(|| panic!("{dir:?} has no place yet"))];
         for used in siblings(dir) {
-            assert!(below.contains(&used.as_str()), "{dir:?} must not depend on {used}");
+            let is_below = below.iter().any(|it| Path::new(it).ends_with(&used));
+            assert!(is_below, "{dir:?} must not depend on {used}");
         }
     }
 }
@@ -59,7 +59,7 @@ fn each_crate_of_the_product_uses_only_those_below_it() {
 #[test]
 fn the_samples_use_only_the_sdk_and_the_checker_none_of_the_product() {
     assert_eq!(
-        siblings(&root().join("crates/programs")),
+        siblings(&root().join("crates/program/samples")),
         ["channel", "https", "sdk", "sqlite", "time"]
     );
     assert_eq!(siblings(&root().join("lab/check")), [""; 0]);
@@ -69,7 +69,7 @@ fn the_samples_use_only_the_sdk_and_the_checker_none_of_the_product() {
 fn only_tests_turn_on_the_planted_bugs() {
     let workspace: Table = read(&root().join("Cargo.toml")).parse().unwrap();
     assert!(!workspace.to_string().contains("planted-bugs"));
-    for dir in ["crates", "lab"].iter().flat_map(|group| entries(&root().join(group))) {
+    for dir in all_crates() {
         assert!(!dependencies(&dir).to_string().contains("planted-bugs"), "{dir:?}");
     }
 }
@@ -87,14 +87,14 @@ fn the_testbed_feature_only_adds_its_own_module() {
             assert_eq!(item, Some("pub mod testbed;"), "{path:?}");
         }
     }
-    entries(&root().join("crates")).iter().for_each(|dir| check(&dir.join("src")));
+    product_crates().iter().for_each(|dir| check(&dir.join("src")));
 }
 
 #[test]
 fn the_operators_library_does_not_depend_on_the_node() {
-    for name in ["ops", "supervisor", "dev"] {
+    for name in ["operator/ops", "host/supervisor", "operator/dev"] {
         let used = siblings(&root().join("crates").join(name));
-        assert!(!used.iter().any(|name| name == "node" || name == "mesh"), "{used:?}");
+        assert!(!used.iter().any(|name| name == "node" || name == "node-core"), "{used:?}");
     }
 }
 
@@ -109,16 +109,16 @@ fn mentions_of_unsafe_code(dir: &Path) -> usize {
 
 #[test]
 fn unsafe_code_is_forbidden_outside_the_modules_that_call_c() {
-    for name in PRODUCT {
+    for &name in PRODUCT {
         let sources = root().join("crates").join(name).join("src");
         let rules: &[&str] = match name {
-            "platform" => &["#[allow(unsafe_code)]\nmod sys;"],
-            "sdk" => {
+            "host/platform" => &["#[allow(unsafe_code)]\nmod sys;"],
+            "program/sdk" => {
                 &["#[allow(unsafe_code)]\nmod death_mark;", "#[allow(unsafe_code)]\nmod process;"]
             }
-            "sqlite" => &["#[allow(unsafe_code)]\nmod raw;"],
-            "python" => &["#[allow(unsafe_code)]\nmod interpreter;"],
-            "c" => &["#![allow(unsafe_code"],
+            "program/sqlite" => &["#[allow(unsafe_code)]\nmod raw;"],
+            "program/python" => &["#[allow(unsafe_code)]\nmod interpreter;"],
+            "program/c" => &["#![allow(unsafe_code"],
             _ => &["#![forbid(unsafe_code)]"],
         };
         for rule in rules {

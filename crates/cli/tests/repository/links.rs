@@ -8,14 +8,14 @@ const MANUAL: [&str; 4] = ["docs/understand", "docs/write", "docs/operate", "doc
 const OTHER_FOLDERS: [&str; 5] = [".", "docs", "journal", "peers/etcd", "workloads"];
 /// Each has a format's specification or a mechanism's design, beside its code.
 const BESIDE_CODE: [&str; 11] = [
-    "crates/enclave",
-    "crates/host/src",
-    "crates/mesh/src",
-    "crates/mesh/src/parking",
-    "crates/node/src",
-    "crates/ops/src/files",
-    "crates/protocol/src",
-    "crates/sdk/src/format",
+    "crates/common/enclave",
+    "crates/host/relay/src",
+    "crates/cell/node-core/src",
+    "crates/cell/node-core/src/parking",
+    "crates/cell/node/src",
+    "crates/operator/ops/src/files",
+    "crates/common/protocol/src",
+    "crates/program/sdk/src/format",
     "lab/adversary",
     "lab/bench",
     "lab/sim",

@@ -21,6 +21,17 @@ fn entries(dir: &Path) -> Vec<PathBuf> {
     fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()).collect()
 }
 
+/// The directory of each crate of the product. All but the command's are in a group.
+fn product_crates() -> Vec<PathBuf> {
+    let crates_in = |dir: PathBuf| if dir.ends_with("cli") { vec![dir] } else { entries(&dir) };
+    entries(&root().join("crates")).into_iter().flat_map(crates_in).collect()
+}
+
+/// The same, with the lab's.
+fn all_crates() -> Vec<PathBuf> {
+    [product_crates(), entries(&root().join("lab"))].concat()
+}
+
 fn read(path: &Path) -> String {
     fs::read_to_string(path).unwrap_or_else(|error| panic!("{path:?}: {error}"))
 }

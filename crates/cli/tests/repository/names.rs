@@ -1,6 +1,6 @@
 //! In the product, a type's name has one meaning.
 
-use crate::{entries, read, root};
+use crate::{entries, product_crates, read};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
@@ -45,7 +45,7 @@ fn collect_types(path: &Path, files_by_type: &mut BTreeMap<String, Vec<PathBuf>>
 #[test]
 fn no_two_types_of_the_product_share_a_name() {
     let mut files_by_type = BTreeMap::new();
-    for dir in entries(&root().join("crates")) {
+    for dir in product_crates() {
         collect_types(&dir.join("src"), &mut files_by_type);
     }
     files_by_type.retain(|_, files| files.len() > 1);

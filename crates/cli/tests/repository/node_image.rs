@@ -1,6 +1,6 @@
 //! What goes into `tallyguard-node` and `tallyguard-platform`. All of it is trusted.
 
-use crate::{entries, read, root};
+use crate::{all_crates, entries, read, root};
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::process::Command;
@@ -34,9 +34,13 @@ fn text_of(binary: &str) -> String {
 fn assert_holds_only(binary: &str, is_listed: impl Fn(&str) -> bool) {
     // A mangled name follows its length, which tells it from the name of a metric.
     let holds = |symbol: &str| binary.contains(&format!("{}{symbol}", symbol.len()));
-    for dir in ["crates", "lab"].iter().flat_map(|group| entries(&root().join(group))) {
+    for dir in all_crates() {
         let name = dir.file_name().unwrap().to_str().unwrap();
-        assert_eq!(holds(&format!("tallyguard_{name}")), is_listed(name), "{name}");
+        assert_eq!(
+            holds(&format!("tallyguard_{}", name.replace('-', "_"))),
+            is_listed(name),
+            "{name}"
+        );
     }
     assert!(!holds("testbed"));
 }
@@ -56,8 +60,7 @@ fn the_image_holds_no_other_code_and_no_test_hook() {
 #[test]
 fn the_platforms_binary_holds_only_its_own_crates() {
     let binary = text_of(env!("CARGO_BIN_EXE_tallyguard-platform"));
-    let is_needed =
-        |name: &str| ["protocol", "enclave", "platform", "serve", "service"].contains(&name);
+    let is_needed = |name: &str| ["protocol", "enclave", "platform", "daemon"].contains(&name);
     assert_holds_only(&binary, is_needed);
 }
 
@@ -72,6 +75,6 @@ fn only_the_enclave_crate_chooses_the_stand_in() {
         };
         assert!(!uses, "{path:?} should take a platform, or use `DefaultPlatform`");
     }
-    let crates = ["crates", "lab"].into_iter().flat_map(|group| entries(&root().join(group)));
+    let crates = all_crates().into_iter();
     crates.filter(|dir| !dir.ends_with("enclave")).for_each(|dir| check(&dir.join("src")));
 }

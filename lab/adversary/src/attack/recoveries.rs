@@ -8,7 +8,7 @@ use crate::recovery::is_complete;
 use anyhow::Result;
 use tallyguard_ops::files::document::Document;
 use tallyguard_ops::records::directory;
-use tallyguard_succession::Proposal;
+use tallyguard_recovery_rules::Proposal;
 
 const EVERY_NODE: [usize; 5] = [0, 1, 2, 3, 4];
 const MAJORITY: [usize; 3] = [0, 1, 2];

@@ -8,7 +8,7 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
 use tallyguard_enclave::Dir;
-use tallyguard_mesh::LogRecord;
+use tallyguard_node_core::LogRecord;
 use tallyguard_protocol::ids::{MemberId, VolumeId};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -22,13 +22,13 @@ use std::collections::VecDeque;
 use std::hint::black_box;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
-use tallyguard_host::Agents;
 use tallyguard_ops::Invalid;
 use tallyguard_protocol::envelope::{Envelope, Kind};
 use tallyguard_protocol::record::Command;
 use tallyguard_protocol::timing::{TIMINGS_WANTED, Timing};
 use tallyguard_protocol::token::Machine;
 use tallyguard_protocol::wire;
+use tallyguard_relay::Agents;
 use tallyguard_sdk::TICK;
 
 /// A thread takes one turn in this time, and is never woken by a packet.

@@ -9,11 +9,11 @@ use slab::Slab;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 use tallyguard_adversary::net::{Captured, Meddler, Mischief};
-use tallyguard_host::Agents;
 use tallyguard_protocol::envelope::{Envelope, Kind};
 use tallyguard_protocol::timing::TIMINGS_WANTED;
 use tallyguard_protocol::token::Machine;
 use tallyguard_protocol::wire;
+use tallyguard_relay::Agents;
 
 /// How many envelopes each flooding host keeps to replay.
 const KEPT_FOR_FLOODS: usize = 32;

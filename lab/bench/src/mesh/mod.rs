@@ -26,8 +26,8 @@ use tallyguard_adversary::mesh::{HostileMesh, Wiring};
 use tallyguard_adversary::net::Switchboard;
 use tallyguard_adversary::test_node;
 use tallyguard_dev::{CellPlan, LocalOptions, Reserved};
-use tallyguard_host::Upstreams;
 use tallyguard_ops::files::image::NodeImage;
+use tallyguard_relay::Upstreams;
 use usage::Usage;
 use zones::{Destination, Zones};
 

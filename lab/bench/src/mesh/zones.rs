@@ -60,6 +60,6 @@ impl Destination {
 
 /// What a proxy's process does. It carries links for as long as the result is kept.
 pub fn start_proxy(listen: SocketAddr, to: SocketAddr, round_trip: Duration) -> Result<Proxy> {
-    tallyguard_serve::raise_file_limit()?;
-    Ok(Proxy::start(tallyguard_serve::bind(listen)?, to, [round_trip / 2; 2], || {})?)
+    tallyguard_daemon::raise_file_limit()?;
+    Ok(Proxy::start(tallyguard_daemon::bind(listen)?, to, [round_trip / 2; 2], || {})?)
 }

@@ -8,7 +8,7 @@ mod contents;
 
 use crate::instant_cell::{InstantCell, NONCE};
 use choices::Choices;
-use tallyguard_mesh::ReplayedLog;
+use tallyguard_node_core::ReplayedLog;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::frame::Caller;

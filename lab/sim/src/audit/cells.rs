@@ -5,7 +5,7 @@ use crate::hard::Hard;
 use crate::mesh::NodeId;
 use crate::world::{Checked, World};
 use std::time::Duration;
-use tallyguard_mesh::ReplayedLog;
+use tallyguard_node_core::ReplayedLog;
 use tallyguard_protocol::founding::Recovery;
 use tallyguard_protocol::ids::{CellId, MemberId};
 use tallyguard_protocol::parking::Parked;

@@ -4,7 +4,7 @@ use super::records::{Rank, Shown};
 use crate::mesh::NodeId;
 use crate::world::{Checked, World};
 use std::collections::{BTreeMap, BTreeSet};
-use tallyguard_mesh::{LogRecord, ReplayedLog};
+use tallyguard_node_core::{LogRecord, ReplayedLog};
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::{CellId, MemberId, VolumeId};
 use tallyguard_protocol::record::VolumeState;

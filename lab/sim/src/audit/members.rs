@@ -3,7 +3,7 @@
 use crate::mesh::NodeId;
 use crate::world::World;
 use std::collections::BTreeMap;
-use tallyguard_mesh::{LogRecord, Note, Output, Pledge, ReplayedLog};
+use tallyguard_node_core::{LogRecord, Note, Output, Pledge, ReplayedLog};
 use tallyguard_protocol::ids::{CellId, MemberId};
 use tallyguard_protocol::parking::Parked;
 use tallyguard_protocol::planted::Bug;

@@ -5,8 +5,8 @@ use super::RelayId;
 use crate::mesh::{NodeId, Place};
 use crate::world::World;
 use std::time::Duration;
-use tallyguard_host::relay::LinkId;
 use tallyguard_protocol::envelope::Envelope;
+use tallyguard_relay::relay::LinkId;
 
 pub type ConnectionId = usize;
 

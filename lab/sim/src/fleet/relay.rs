@@ -5,12 +5,12 @@ use super::network::{Address, ConnectionId, Packet};
 use crate::hard::Hard;
 use crate::world::{Event, World, log};
 use std::time::{Duration, Instant};
-use tallyguard_host::relay::{
-    self, ClientId, LinkId, RelayKind, RelayLinks, UpstreamRole, Violation,
-};
 use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::wire;
+use tallyguard_relay::relay::{
+    self, ClientId, LinkId, RelayKind, RelayLinks, UpstreamRole, Violation,
+};
 
 /// The gateways come first, and then the agents.
 pub type RelayId = usize;

@@ -7,7 +7,7 @@ use crate::world::{World, log};
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
-use tallyguard_mesh::{LogRecord, Node, RecordCache, RecordUpdate, ReplayedLog, ResumableLog};
+use tallyguard_node_core::{LogRecord, Node, RecordCache, RecordUpdate, ReplayedLog, ResumableLog};
 use tallyguard_protocol::disk::DiskFault::Full;
 use tallyguard_protocol::ids::MemberId;
 

@@ -5,7 +5,7 @@ use crate::hard::Hard;
 use crate::rng::ms;
 use crate::world::{World, log};
 use std::time::Duration;
-use tallyguard_mesh::PeerMessage;
+use tallyguard_node_core::PeerMessage;
 use tallyguard_protocol::ids::MemberId;
 
 const REDIAL: Duration = ms(40);

@@ -4,7 +4,7 @@ use super::{Death, NodeId};
 use crate::hard::Hard;
 use crate::rng::ms;
 use crate::world::{World, log};
-use tallyguard_mesh::{LEVEL, PeerMessage};
+use tallyguard_node_core::{LEVEL, PeerMessage};
 
 impl World {
     pub fn schedule_upgrade(&mut self) {

@@ -7,7 +7,7 @@ use crate::rng::SeededRng;
 use crate::world::World;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tallyguard_mesh::{Node, ReplayedLog, Start};
+use tallyguard_node_core::{Node, ReplayedLog, Start};
 use tallyguard_protocol::founding::{Charter, LaterIdentity};
 use tallyguard_protocol::ids::{CellId, MemberId, SeatId};
 

@@ -4,7 +4,7 @@ use super::Mishap;
 use crate::hard::Hard;
 use crate::mesh::Cell;
 use crate::world::{Checked, World};
-use tallyguard_mesh::Start;
+use tallyguard_node_core::Start;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::Hash;
 

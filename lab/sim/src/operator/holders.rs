@@ -7,7 +7,7 @@ use crate::world::{Checked, World, log};
 use tallyguard_protocol::admin::AdminReply;
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::Hash;
-use tallyguard_succession::{Challenge, HolderRecords, Proposal, SuccessionError};
+use tallyguard_recovery_rules::{Challenge, HolderRecords, Proposal, SuccessionError};
 
 impl World {
     /// Returns the proposal with its signatures, if it has enough.

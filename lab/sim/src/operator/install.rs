@@ -10,7 +10,7 @@ use crate::world::{Checked, World, log};
 use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::admin::AdminRequest;
 use tallyguard_protocol::founding::Charter;
-use tallyguard_succession::{DirectoryChange, Installed, Proposal};
+use tallyguard_recovery_rules::{DirectoryChange, Installed, Proposal};
 
 impl World {
     /// Installs the directory's proposal, whose charter this is. Returns false if the identity was

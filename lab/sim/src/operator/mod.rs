@@ -1,7 +1,7 @@
 //! The fleet's operator, who founds cells, gives orders and runs recoveries while the world goes
 //! on.
 //!
-//! The rules of founding and recovery are the product's own, from `tallyguard-succession`. These
+//! The rules of founding and recovery are the product's own, from `tallyguard-recovery-rules`. These
 //! modules supply the laptops, the root holders and the hosts, and whatever goes wrong with them.
 
 mod attempt;

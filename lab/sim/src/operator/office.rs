@@ -6,7 +6,7 @@ use crate::world::{World, log};
 use tallyguard_protocol::cell::GenesisRules;
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::planted::Bug;
-use tallyguard_succession::{CellDirectory, DirectoryChange, HolderRecords};
+use tallyguard_recovery_rules::{CellDirectory, DirectoryChange, HolderRecords};
 
 /// All that the operator and the root holders keep of one cell.
 pub struct Office {

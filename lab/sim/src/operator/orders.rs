@@ -12,7 +12,7 @@ use tallyguard_protocol::founding::LastOrder;
 use tallyguard_protocol::ids::{MachineTag, SeatId};
 use tallyguard_protocol::order::{Action, Destination, MovingVolume, Order};
 use tallyguard_protocol::signed::Statement;
-use tallyguard_succession::DirectoryChange;
+use tallyguard_recovery_rules::DirectoryChange;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Chore {

@@ -8,7 +8,7 @@ use crate::world::{Checked, World};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::founding::{DraftError, VerifiedCharter};
 use tallyguard_protocol::ids::{Hash, SeatId};
-use tallyguard_succession::{DirectoryChange, PlanOptions, Proposal, SeatOffer};
+use tallyguard_recovery_rules::{DirectoryChange, PlanOptions, Proposal, SeatOffer};
 
 impl World {
     /// Asks the node at each seat's address, and returns the offers that count.

@@ -12,7 +12,7 @@ use crate::world::{Checked, World};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::{Hash, SeatId};
 use tallyguard_protocol::planted::{Bug, Size};
-use tallyguard_succession::ConfirmationRequest;
+use tallyguard_recovery_rules::ConfirmationRequest;
 
 const SEEDS: std::ops::Range<u64> = 0..24;
 

@@ -6,13 +6,13 @@ use crate::keys::{RELEASES, TESTBED};
 use crate::mesh::{Death, Place};
 use crate::rng::ms;
 use crate::world::{Checked, World, log};
-use tallyguard_mesh::Start;
+use tallyguard_node_core::Start;
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::{MachineTag, SeatId};
 use tallyguard_protocol::order::Action;
 use tallyguard_protocol::planted::Bug;
-use tallyguard_succession::DirectoryChange;
+use tallyguard_recovery_rules::DirectoryChange;
 
 impl Place {
     pub fn tag(self) -> MachineTag {

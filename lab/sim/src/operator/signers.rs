@@ -6,7 +6,7 @@ use super::attempt::Attempt;
 use crate::mesh::Process;
 use crate::world::World;
 use tallyguard_protocol::founding::{LogEnd, LogSummary, Recovery};
-use tallyguard_succession::Proposal;
+use tallyguard_recovery_rules::Proposal;
 
 impl World {
     /// `all_offered` is false if a node that was started made no offer.

@@ -16,7 +16,7 @@ use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::order::Receipt;
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::transfer::FromCell;
-use tallyguard_succession::{
+use tallyguard_recovery_rules::{
     CellDirectory, DirectoryChange, Installed, Proposal, SuccessionError, Workstation, install,
 };
 

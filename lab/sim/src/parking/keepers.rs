@@ -7,7 +7,7 @@ use crate::rng::ms;
 use crate::world::{World, log};
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tallyguard_mesh::{AttestedPeer, Keeper, LinkMemory, Node};
+use tallyguard_node_core::{AttestedPeer, Keeper, LinkMemory, Node};
 use tallyguard_protocol::ids::CellId;
 use tallyguard_protocol::parking::{FromKeeper, PARKING_LEVEL, Parked, ToKeeper};
 

@@ -4,7 +4,7 @@ use crate::hard::Hard;
 use crate::mesh::Place;
 use crate::rng::ms;
 use crate::world::{Checked, World, log};
-use tallyguard_mesh::Start;
+use tallyguard_node_core::Start;
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::CellId;
 use tallyguard_protocol::planted::Bug;

@@ -4,7 +4,7 @@ use crate::hard::Hard;
 use crate::mesh::{Death, NodeId};
 use crate::rng::ms;
 use crate::world::{World, log};
-use tallyguard_mesh::{Note, ReplayedLog};
+use tallyguard_node_core::{Note, ReplayedLog};
 use tallyguard_protocol::disk::{LogLink, SyncedLog};
 use tallyguard_protocol::parking::{Parked, ToKeeper};
 use tallyguard_protocol::planted::Bug;

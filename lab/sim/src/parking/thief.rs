@@ -7,7 +7,7 @@ use super::KeeperId;
 use crate::hard::Hard;
 use crate::mesh::Place;
 use crate::world::World;
-use tallyguard_mesh::{AttestedPeer, LEVEL, LinkMemory};
+use tallyguard_node_core::{AttestedPeer, LEVEL, LinkMemory};
 use tallyguard_protocol::ids::{CellId, Hash};
 use tallyguard_protocol::parking::{FromKeeper, RollAnswer, RollTally, ToKeeper};
 

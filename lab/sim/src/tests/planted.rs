@@ -9,7 +9,7 @@ use crate::plan::{FaultRates, Plan};
 use crate::rng::{SeededRng, ms};
 use crate::story::{Run, fails_syncs, is_harsh, run_with};
 use crate::world::World;
-use tallyguard_mesh::Node;
+use tallyguard_node_core::Node;
 use tallyguard_protocol::planted::Bug;
 
 /// Searches the seeds that the test of the real code runs, so that it would catch such a bug too.

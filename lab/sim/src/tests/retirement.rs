@@ -10,7 +10,7 @@ use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::ids::{Hash, VolumeId};
 use tallyguard_protocol::order::{Action, Destination, MovingVolume};
 use tallyguard_protocol::planted::Bug;
-use tallyguard_succession::DirectoryChange;
+use tallyguard_recovery_rules::DirectoryChange;
 
 const NONCE: Hash = Hash([0; 32]);
 const STRANDED: &str = "a volume is in the retired cell";

@@ -5,9 +5,9 @@ use crate::args::SignerArg;
 use crate::output::OutputMode;
 use anyhow::{Result, anyhow};
 use serde_json::json;
+use tallyguard_daemon::logging::say;
 use tallyguard_ops::Unavailable;
 use tallyguard_ops::reconcile::Reconciliation;
-use tallyguard_serve::logging::say;
 
 pub(super) fn run(setting: &Setting, signer: &SignerArg, output: OutputMode) -> Result<()> {
     let (&Setting { ref mesh, timeout, .. }, signer) = (setting, signer.load(&setting.mesh)?);

@@ -6,6 +6,7 @@ use crate::commands::cell::{await_roots, print_installed};
 use crate::output::OutputMode;
 use anyhow::Result;
 use serde_json::json;
+use tallyguard_daemon::logging;
 use tallyguard_ops::asking::progress::{self, NextStep};
 use tallyguard_ops::asking::recovery;
 use tallyguard_ops::cell::Cell;
@@ -15,8 +16,7 @@ use tallyguard_ops::succession::{install, lost_orders};
 use tallyguard_ops::{MeshDir, unavailable};
 use tallyguard_protocol::founding::{Charter, DraftError};
 use tallyguard_protocol::ids::{CellId, SeatId};
-use tallyguard_serve::logging;
-use tallyguard_succession::Installed;
+use tallyguard_recovery_rules::Installed;
 
 /// Where a recovery has stopped, for the operator or the holders.
 pub enum Stage {

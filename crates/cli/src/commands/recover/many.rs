@@ -14,7 +14,7 @@ use tallyguard_ops::cell::Cell;
 use tallyguard_ops::succession::signing::bundle;
 use tallyguard_ops::waiting::in_parallel;
 use tallyguard_protocol::founding::Charter;
-use tallyguard_succession::Installed;
+use tallyguard_recovery_rules::Installed;
 
 /// How far one cell has come.
 struct Row {

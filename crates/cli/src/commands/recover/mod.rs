@@ -9,12 +9,12 @@ use crate::output::OutputMode;
 use plan::PlanArgs;
 use serde_json::json;
 use std::path::PathBuf;
+use tallyguard_daemon::logging;
 use tallyguard_ops::asking::recovery::{self, Halted, Halting};
 use tallyguard_ops::files::document::Document;
 use tallyguard_ops::files::keys::ForRoots;
 use tallyguard_ops::succession::install;
 use tallyguard_ops::succession::signing::bundle;
-use tallyguard_serve::logging;
 
 /// Reopen a cell whose majority has restarted, under a new identity.
 ///

@@ -5,6 +5,7 @@ use crate::output::OutputMode;
 use crate::table::table;
 use serde_json::json;
 use std::time::Duration;
+use tallyguard_daemon::logging;
 use tallyguard_ops::MeshDir;
 use tallyguard_ops::asking::latest;
 use tallyguard_ops::cell::Cell;
@@ -13,9 +14,8 @@ use tallyguard_ops::succession::planning::{self, FoundLog, Survey};
 use tallyguard_ops::succession::signing;
 use tallyguard_protocol::founding::VerifiedCharter;
 use tallyguard_protocol::ids::{CellId, MachineTag, SeatId};
+use tallyguard_recovery_rules::{PlanOptions, Proposal};
 use tallyguard_sdk::Code;
-use tallyguard_serve::logging;
-use tallyguard_succession::{PlanOptions, Proposal};
 
 #[derive(clap::Args, Default, PartialEq)]
 pub struct PlanArgs {

@@ -3,12 +3,12 @@
 use super::writers::Writers;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tallyguard_host::{RelayKind, RelaySettings, Reloader};
+use tallyguard_daemon::Endpoint;
 use tallyguard_ops::MeshDir;
 use tallyguard_ops::files::config::{Address, Config};
 use tallyguard_ops::records::mesh_dir::CONFIG;
 use tallyguard_protocol::ids::SeatId;
-use tallyguard_serve::Endpoint;
+use tallyguard_relay::{RelayKind, RelaySettings, Reloader};
 
 /// A change counts once it has been read twice, since a writer on another machine cannot be seen.
 const BETWEEN_READINGS: Duration = Duration::from_millis(500);

@@ -7,11 +7,11 @@ use crate::known_addresses;
 use crate::output::OutputMode;
 use following::{Dialled, complete, follow_config, needs_upstreams};
 use serde_json::json;
-pub use tallyguard_host::RelayKind;
-use tallyguard_host::{RelayError, RelayServer, RelaySettings};
 use tallyguard_ops::MeshDir;
 use tallyguard_ops::files::config::Address;
 use tallyguard_ops::records::mesh_dir::CONFIG;
+pub use tallyguard_relay::RelayKind;
+use tallyguard_relay::{RelayError, RelayServer, RelaySettings};
 use writers::Writers;
 
 #[derive(clap::Args)]

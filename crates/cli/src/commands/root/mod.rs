@@ -6,6 +6,7 @@ use anyhow::Context;
 use bundles::Ceremony;
 use serde_json::json;
 use std::path::PathBuf;
+use tallyguard_daemon::logging::say;
 use tallyguard_ops::asking::gaps;
 use tallyguard_ops::files::document::{Document, ensure_absent};
 use tallyguard_ops::files::keys::{self, RootKey};
@@ -13,7 +14,6 @@ use tallyguard_ops::records::enrolment;
 use tallyguard_ops::succession::holder::RootHolder;
 use tallyguard_ops::succession::signing::bundle;
 use tallyguard_ops::succession::signing::{NO_OTHER_FOUNDING, RootDocument};
-use tallyguard_serve::logging::say;
 
 /// Make and use the root keys. Only `enrol` needs a network.
 #[derive(clap::Args)]

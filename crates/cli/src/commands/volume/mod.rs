@@ -13,6 +13,7 @@ use std::io;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+use tallyguard_daemon::logging::say;
 use tallyguard_dev::sample_release;
 use tallyguard_ops::MeshDir;
 use tallyguard_ops::files::document::Document;
@@ -22,7 +23,6 @@ use tallyguard_ops::volumes::{self, Located};
 use tallyguard_platform::OWN_IMAGE;
 use tallyguard_protocol::manifest::SignedManifest;
 use tallyguard_protocol::record::VolumeState;
-use tallyguard_serve::logging::say;
 
 /// Name new volumes, look at others, and promote their standbys. To retire or move one, see `order`.
 #[derive(clap::Args)]

@@ -15,7 +15,7 @@ use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::order::Receipt;
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::transfer::FromCell;
-use tallyguard_succession::{
+use tallyguard_recovery_rules::{
     CellDirectory, DirectoryChange, Installed, Proposal, Workstation, install,
 };
 use tallyguard_supervisor::supervisor::FirstLaunch;

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 const BLOCK: usize = 4096;
 
-/// A block of a frame, as `crates/node/src/formats.md` has it.
+/// A block of a frame, as `crates/cell/node/src/formats.md` has it.
 struct Block {
     segment: PathBuf,
     offset: usize,

@@ -15,7 +15,7 @@ use tallyguard_ops::records::{directory, machines};
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::MachineTag;
-use tallyguard_succession::Proposal;
+use tallyguard_recovery_rules::Proposal;
 use tallyguard_supervisor::supervisor::FirstLaunch;
 
 impl Local {

@@ -11,7 +11,7 @@ use tallyguard_dev::{LocalMesh, LocalOptions};
 use tallyguard_ops::files::document::Document;
 use tallyguard_ops::records::floor_records::highest_in_any_cell;
 use tallyguard_protocol::founding::Charter;
-use tallyguard_succession::Proposal;
+use tallyguard_recovery_rules::Proposal;
 
 const NO_RECORD: &str = "has no record of the cell";
 

@@ -11,7 +11,7 @@ use tallyguard_control::admin_client::ask;
 use tallyguard_ops::files::document::Document;
 use tallyguard_protocol::admin::AdminRequest;
 use tallyguard_protocol::ids::CellId;
-use tallyguard_succession::{HolderRecord, Proposal};
+use tallyguard_recovery_rules::{HolderRecord, Proposal};
 use tallyguard_supervisor::node::{NodeJob, Ports};
 use tallyguard_supervisor::supervisor::{FirstLaunch, Policy, Supervisor};
 
@@ -30,7 +30,7 @@ pub(super) fn with_two_old_disks() -> (Local, Vec<Written>, PathBuf) {
     let mesh = three_nodes();
     let load = load(&mesh);
     mesh.status_when("it has marks", |it| {
-        it["cells"][0]["view"]["level"] == tallyguard_mesh::LEVEL
+        it["cells"][0]["view"]["level"] == tallyguard_node_core::LEVEL
     });
     let [first, second, third] = copy_all_disks(&mesh);
     await_marks(&mesh, &load, 2);

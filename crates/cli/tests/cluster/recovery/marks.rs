@@ -42,7 +42,7 @@ fn old_clones_of_every_voters_disk_are_shown_up_by_the_spare() {
     let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 1)]);
     let load = load(&mesh);
     mesh.status_when("it has marks", |it| {
-        it["cells"][0]["view"]["level"] == tallyguard_mesh::LEVEL
+        it["cells"][0]["view"]["level"] == tallyguard_node_core::LEVEL
     });
     // Or it could take the vote of a node that is frozen, or between disks.
     mesh.nodes()[3].kill();
@@ -79,7 +79,7 @@ fn a_log_that_lost_its_end_counts_only_on_the_signers_word() {
     let mesh = three_nodes();
     let load = load(&mesh);
     mesh.status_when("it has marks", |it| {
-        it["cells"][0]["view"]["level"] == tallyguard_mesh::LEVEL
+        it["cells"][0]["view"]["level"] == tallyguard_node_core::LEVEL
     });
     let earlier = clone_disk(&mesh, 0);
     await_marks(&mesh, &load, 1);

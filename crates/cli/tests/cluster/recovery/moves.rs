@@ -110,7 +110,7 @@ fn a_successor_is_asked_about_its_tag_before_its_plan_is_removed() {
     std::fs::write(mesh.dir.join("cells").join(OTHER).join("tag@0"), "").unwrap();
     // A cell is not asked below the level that has tags.
     mesh.status_when("both cells are at the last level", |it| {
-        (0..2).all(|cell| it["cells"][cell]["view"]["level"] == tallyguard_mesh::LEVEL)
+        (0..2).all(|cell| it["cells"][cell]["view"]["level"] == tallyguard_node_core::LEVEL)
     });
     mesh.cut_power();
     mesh.plan().ok();

@@ -9,7 +9,7 @@ use tallyguard_ops::files::document::Document;
 use tallyguard_protocol::activation::verify_answer;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::Hash;
-use tallyguard_succession::{ConfirmationRequest, Proposal};
+use tallyguard_recovery_rules::{ConfirmationRequest, Proposal};
 
 impl Local {
     fn signed_plan(&self) -> Proposal {

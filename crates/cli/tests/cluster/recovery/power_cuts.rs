@@ -14,7 +14,7 @@ use tallyguard_ops::MeshDir;
 use tallyguard_ops::files::document::Document;
 use tallyguard_protocol::record::generation_of;
 use tallyguard_protocol::status::SeatState;
-use tallyguard_succession::Proposal;
+use tallyguard_recovery_rules::Proposal;
 
 /// SIGKILL, and the wait until every process that it started is gone too.
 fn pull_the_plug(dev: &mut Process) {

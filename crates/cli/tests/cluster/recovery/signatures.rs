@@ -10,7 +10,7 @@ use tallyguard_ops::files::document::Document;
 use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::RecoveryRule;
-use tallyguard_succession::{ConfirmationRequest, Proposal};
+use tallyguard_recovery_rules::{ConfirmationRequest, Proposal};
 
 /// Goes round the command's own checks.
 #[track_caller]

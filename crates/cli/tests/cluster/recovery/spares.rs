@@ -10,8 +10,8 @@ use tallyguard_adversary::net::{LinkFault, Switchboard};
 use tallyguard_control::admin_client::ask;
 use tallyguard_dev::CellPlan;
 use tallyguard_enclave::Dir;
-use tallyguard_mesh::{LogRecord, ReplayedLog};
 use tallyguard_node::log::{self, LogKeys};
+use tallyguard_node_core::{LogRecord, ReplayedLog};
 use tallyguard_ops::files::document::Document;
 use tallyguard_ops::in_parallel;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
@@ -189,7 +189,7 @@ fn the_answer_of_a_replaced_identity_does_not_make_its_successor_look_superseded
     mesh.plan_despite_damage(&[0, 1, 2]).ok();
     mesh.sign_and_apply();
     old_voters.iter().for_each(|&pid| signal(pid, Signal::CONT));
-    let challenge = tallyguard_succession::Challenge::new(Hash::random()).request();
+    let challenge = tallyguard_recovery_rules::Challenge::new(Hash::random()).request();
     let first_seat = mesh.nodes()[0].addresses.client.to_string();
     eventually("the old identity answers again", || {
         matches!(ask(&first_seat, &challenge, TIMEOUT), Ok(AdminReply::Inspection(_))).then_some(())

@@ -210,7 +210,7 @@ fn a_query_of_the_time_waits_for_a_first_lookup_that_it_needs() {
                 .unwrap();
         let query = std::thread::spawn(move || servers.query());
         std::thread::sleep(Duration::from_millis(1500));
-        tallyguard_serve::Endpoint::new(&address).unwrap().learn(vec![relay.address()]);
+        tallyguard_daemon::Endpoint::new(&address).unwrap().learn(vec![relay.address()]);
         query.join().unwrap().is_ok()
     }));
 }
@@ -224,7 +224,7 @@ fn a_query_of_the_time_waits_for_no_other_lookup() {
         return;
     }
     let relay = TimeRelay::open().unwrap();
-    let endpoint = |name| tallyguard_serve::Endpoint::new(name).unwrap();
+    let endpoint = |name| tallyguard_daemon::Endpoint::new(name).unwrap();
     endpoint("failed.test:1").addresses().unwrap_err();
     let _silent = UdpSocket::bind((Ipv4Addr::new(127, 0, 0, 53), 53)).unwrap();
     std::thread::sleep(Duration::from_secs(1));
@@ -249,7 +249,7 @@ fn a_name_whose_last_lookup_failed_is_not_ready_to_replace_a_link() {
         return;
     }
     fs::write("/etc/hosts", "127.0.0.1 blue.test\n").unwrap();
-    let name = tallyguard_serve::Endpoint::new("blue.test:1").unwrap();
+    let name = tallyguard_daemon::Endpoint::new("blue.test:1").unwrap();
     eventually("it has an address", || name.refresh().is_resolved().then_some(()));
     fs::write("/etc/hosts", "").unwrap();
     eventually("a lookup has failed", || (!name.refresh().is_resolved()).then_some(()));
@@ -262,7 +262,7 @@ fn nor_is_one_whose_lookup_hangs() {
         return;
     }
     fs::write("/etc/hosts", "127.0.0.1 blue.test\n").unwrap();
-    let name = tallyguard_serve::Endpoint::new("blue.test:1").unwrap();
+    let name = tallyguard_daemon::Endpoint::new("blue.test:1").unwrap();
     name.addresses().unwrap();
     fs::write("/etc/hosts", "").unwrap();
     let _silent = UdpSocket::bind((Ipv4Addr::new(127, 0, 0, 53), 53)).unwrap();

@@ -8,8 +8,8 @@ use tallyguard_adversary::disk::Snapshot;
 use tallyguard_adversary::mesh::Affliction;
 use tallyguard_adversary::net::{LinkFault, Switchboard};
 use tallyguard_control::settings::StartMode;
-use tallyguard_host::{RelayServer, RelaySettings, RunningRelay};
 use tallyguard_protocol::status::SeatState;
+use tallyguard_relay::{RelayServer, RelaySettings, RunningRelay};
 use tallyguard_supervisor::node::{NodeJob, NodeProcess, Ports};
 
 #[test]

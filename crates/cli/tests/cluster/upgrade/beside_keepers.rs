@@ -7,7 +7,7 @@ use super::running::{
 use crate::runbooks::RUNBOOKS;
 use crate::support::eventually;
 use crate::support::rehearsal::Rehearsal;
-use tallyguard_mesh::LEVEL;
+use tallyguard_node_core::LEVEL;
 
 /// Release 0.6 has the same commands.
 const SET_UP: &str = include_str!("release-0.5/set-up.sh");

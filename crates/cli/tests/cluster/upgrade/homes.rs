@@ -7,7 +7,7 @@ use super::running::{
 use crate::support::rehearsal::Rehearsal;
 use crate::support::{Program, Written, eventually};
 use std::path::Path;
-use tallyguard_mesh::LEVEL;
+use tallyguard_node_core::LEVEL;
 
 fn park_all(operator: &mut Rehearsal) {
     eventually("every node can park", || {

@@ -7,7 +7,7 @@ use super::running::{
 use crate::support::Load;
 use crate::support::rehearsal::Rehearsal;
 use std::path::Path;
-use tallyguard_mesh::LEVEL;
+use tallyguard_node_core::LEVEL;
 
 /// Each node's `data` is a new directory, and its `left` has a whole log that lacks acked writes.
 fn with_left_disks(release: &Path) -> (Rehearsal, Load) {

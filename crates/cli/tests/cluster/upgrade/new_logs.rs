@@ -5,7 +5,7 @@ use super::running::{
     old_load, recover, rehearse, replace_node,
 };
 use crate::support::eventually;
-use tallyguard_mesh::LEVEL;
+use tallyguard_node_core::LEVEL;
 
 /// With its checkpoint from before the change, the log begins as that release would have written it.
 #[test]

@@ -3,7 +3,7 @@
 use super::running::{assert_says, await_level, binary_of, level, rehearse};
 use crate::runbooks::{CELLS, RUNBOOKS};
 use crate::support::rehearsal::{Rehearsal, blocks};
-use tallyguard_mesh::LEVEL;
+use tallyguard_node_core::LEVEL;
 
 /// `create TOOL OUT [FLAGS]` creates `$name`, and `rename STEM` chooses another name for that.
 const COMMANDS: &str = r#"old=$(command -v tallyguard); today=$PWD/new/tallyguard

@@ -10,7 +10,7 @@ use crate::support::{Program, eventually};
 use std::path::Path;
 use std::time::Duration;
 use tallyguard_control::admin_client::ask;
-use tallyguard_mesh::LEVEL;
+use tallyguard_node_core::LEVEL;
 use tallyguard_ops::{MeshDir, in_parallel};
 use tallyguard_protocol::admin::AdminRequest;
 use tallyguard_protocol::ids::Hash;

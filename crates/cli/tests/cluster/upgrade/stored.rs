@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener};
 use std::process::Command;
-use tallyguard_mesh::LEVEL;
+use tallyguard_node_core::LEVEL;
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/upgrade");
 

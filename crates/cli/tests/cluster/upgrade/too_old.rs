@@ -7,7 +7,7 @@ use super::running::{
 use crate::support::eventually;
 use crate::support::rehearsal::Rehearsal;
 use std::path::Path;
-use tallyguard_mesh::LEVEL;
+use tallyguard_node_core::LEVEL;
 
 const WHY: &str = "the cell is below level 4, so this release stays out of it; run release 0.4";
 

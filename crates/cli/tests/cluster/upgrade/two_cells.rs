@@ -8,7 +8,7 @@ use crate::runbooks::{BALANCE, RUNBOOKS};
 use crate::support::eventually;
 use crate::support::rehearsal::{Rehearsal, blocks};
 use std::path::Path;
-use tallyguard_mesh::LEVEL;
+use tallyguard_node_core::LEVEL;
 
 /// `hide` may change the config that `cell install` sees.
 fn set_up(release: &Path, hide: &str) -> Rehearsal {

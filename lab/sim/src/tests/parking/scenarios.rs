@@ -67,7 +67,7 @@ fn at_every_step(
 /// As the real node does on SIGTERM, each first takes any baton that is on its way.
 fn everyone_stops(world: &mut World) -> Checked {
     let awaits_baton = |world: &World| {
-        world.live(0).any(|(_, node)| matches!(node.note, tallyguard_mesh::Note::AwaitsBaton))
+        world.live(0).any(|(_, node)| matches!(node.note, tallyguard_node_core::Note::AwaitsBaton))
     };
     while awaits_baton(world) {
         world.step(CALM_TIMEOUT)?;

@@ -121,7 +121,7 @@ mod lone_agents {
 #[cfg(debug_assertions)]
 mod large_rounds {
     use super::*;
-    use tallyguard_mesh::LARGE_ROUND;
+    use tallyguard_node_core::LARGE_ROUND;
 
     fn assert_all_harmless(one_cut_in: usize, creeping_plots: u64, hostile_plots: u64) {
         let patterns = [Pattern::all(3), Pattern::all(5).into_iter().step_by(one_cut_in).collect()];

@@ -9,7 +9,7 @@ use crate::rng::{SeededRng, ms};
 use crate::world::{Checked, World};
 use std::time::Duration;
 use tallyguard_check::{Call, Op, Outcome};
-use tallyguard_mesh::Retention;
+use tallyguard_node_core::Retention;
 use tallyguard_protocol::admin::AdminRequest;
 use tallyguard_protocol::order::{Action, Order};
 use tallyguard_protocol::status::SeatState;

@@ -11,7 +11,7 @@ use crate::support::{TIMEOUT, eventually};
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::mpsc;
-use tallyguard_mesh::LEVEL;
+use tallyguard_node_core::LEVEL;
 use tallyguard_ops::MeshDir;
 use tallyguard_ops::asking::leader::Leader;
 use tallyguard_ops::records::register::{Home, Register, RegisterEntry};

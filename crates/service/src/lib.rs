@@ -1,6 +1,0 @@
-//! What `tallyguard` shares with `tallyguard-platform`, which runs as root and so has no other code.
-#![forbid(unsafe_code)]
-
-pub mod output;
-pub mod platform;
-pub mod signals;
