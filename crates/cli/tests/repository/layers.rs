@@ -8,6 +8,7 @@ use toml::Table;
 const PRODUCT: &[&str] = &[
     "common/protocol",
     "common/layout",
+    "common/copies",
     "common/io",
     "common/enclave",
     "host/platform",

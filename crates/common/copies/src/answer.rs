@@ -1,0 +1,189 @@
+//! What a store sends.
+
+use crate::{MAX_PIECE, MAX_VOLUMES_LISTED, StoreMessage};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use tallyguard_layout::{FileName, Listed};
+use tallyguard_protocol::ids::{Digest, Hash, PublicKey, VolumeId};
+
+/// A message from a store.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FromStore {
+    /// The store has synced, and checked by hash, everything that this digest needs. It counts for no other.
+    Receipt {
+        /// What was asked about, or what an append completed.
+        digest: Digest,
+        /// In answer to `Ask`: the last log, up to that record. An empty volume has none.
+        log: Option<Listed>,
+    },
+    /// The store cannot give a receipt for the head that it was asked about, or not yet.
+    Lacks {
+        /// That head.
+        digest: Digest,
+        /// Why.
+        why: Shortfall,
+    },
+    /// The store has accepted the launch as the owner. It says this again if a spare begins to stand in.
+    Keeps {
+        /// Whether it keeps a copy. Send no appends to a store that does not.
+        is_holder: bool,
+    },
+    /// One append of this link has left the store's memory. That promises nothing of the disk. The appends
+    /// of one file are answered in order, and before the `Receipt` or `Filed` that follows from them.
+    Taken {
+        /// The append's file.
+        file: FileName,
+        /// Its offset and its length, added.
+        end: u64,
+    },
+    /// This checkpoint or segment is synced, and has this hash.
+    Filed {
+        /// The file.
+        file: FileName,
+        /// Of all its bytes.
+        hash: Hash,
+    },
+    /// The answer to a read. It is short if the store has no more of the file, and empty if it has none.
+    Bytes {
+        /// The read's.
+        id: u64,
+        /// A hostile host can change them, so check their hash.
+        bytes: Bytes,
+    },
+    /// Whether a standby may take the watched volume.
+    Vacancy(Vacancy),
+    /// The answer to `Locate`.
+    Located {
+        /// The volume.
+        volume: VolumeId,
+        /// The head that was asked about.
+        head: Digest,
+        /// Its log, up to its record, if the store has that. Nothing is said of the other files.
+        log: Option<Listed>,
+    },
+    /// Those of the offered volumes that the store wants introduced.
+    Unknown(Vec<VolumeId>),
+    /// The answer to `Count`.
+    Counted {
+        /// The volume.
+        volume: VolumeId,
+        /// None if the store holds that head, or the head that has since replaced it.
+        lacks: Option<Shortfall>,
+        /// None if the store has never heard of the volume.
+        status: Option<CopyStatus>,
+    },
+    /// The next volumes, in the order of their ids. It is empty after the last.
+    Surveyed(Vec<CopyStatus>),
+    /// The link's last message. A link that ends without one may be dialled again at once.
+    Refused(StoreRefusal),
+}
+
+/// Why a store gives no receipt for a head.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Shortfall {
+    /// It is fetching from its peers, and will say more when that ends.
+    Mending,
+    /// It has no file of the volume, and no peer that answers has the head.
+    Nothing,
+    /// Its logs end before the head, and no peer that answers has the rest.
+    Behind,
+    /// Its files are damaged or lead elsewhere, and no peer that answers has sound ones.
+    Damaged,
+    /// The head has moved on, so read it again.
+    Passed,
+    /// Its files prove a later ack than the mesh has. It deletes nothing, and gives no receipts.
+    Frozen,
+    /// It is a spare that does not stand in.
+    Spare,
+    /// The mesh says that the volume is destroyed, or the store's disk fails.
+    Unusable,
+}
+
+/// One store's word on whether a volume's owner lives.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vacancy {
+    /// The latest that the store knows of. It is 0 if the volume has never been claimed.
+    pub epoch: u64,
+    /// That epoch's owner has left, or was silent both before and after an answer from the mesh.
+    pub is_vacant: bool,
+}
+
+/// What a store believes of one volume.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyStatus {
+    /// The volume.
+    pub volume: VolumeId,
+    /// The latest head that the store knows of.
+    pub head: Option<Digest>,
+    /// None if it holds that head.
+    pub lacks: Option<Shortfall>,
+    /// What its files take.
+    pub bytes: u64,
+    /// The signed quota.
+    pub space: u64,
+    /// The machine of the owner that is linked to the store.
+    pub owner: Option<PublicKey>,
+}
+
+/// Why a store ends a link.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StoreRefusal {
+    /// The caller's machine or the store's is not in the volume's group.
+    NotInGroup,
+    /// The store has too little room left to reserve the volume's quota.
+    NoRoom,
+    /// The volume's files would pass its quota.
+    OverQuota,
+    /// The mesh names another owner. Only the mesh's own word may end a launch.
+    NotOwner,
+    /// See [`Shortfall::Frozen`].
+    Frozen,
+    /// The mesh says that the volume is destroyed.
+    Destroyed,
+    /// The store's disk has failed, or has lost files. It will look at it afresh.
+    DiskFailed,
+    /// The caller has broken a rule or a limit of this crate.
+    BadRequest,
+}
+
+impl fmt::Display for Shortfall {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(match self {
+            Self::Mending => "it is fetching files from its peers",
+            Self::Nothing => "it has no file of the volume",
+            Self::Behind => "its copy is old",
+            Self::Damaged => "its copy is damaged",
+            Self::Passed => "the volume has been written to since",
+            Self::Frozen => "its files prove that the mesh has lost writes",
+            Self::Spare => "it is a spare",
+            Self::Unusable => "the volume is destroyed, or the store's disk fails",
+        })
+    }
+}
+
+impl fmt::Display for StoreRefusal {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(match self {
+            Self::NotInGroup => "the volume's group does not list both machines",
+            Self::NoRoom => "the store has no room to reserve the volume's space",
+            Self::OverQuota => "the volume's files would pass its signed space",
+            Self::NotOwner => "the mesh names another owner",
+            Self::Frozen => "the store's files prove that the mesh has lost writes",
+            Self::Destroyed => "the volume is destroyed",
+            Self::DiskFailed => "the store's disk has failed or has lost files",
+            Self::BadRequest => "the store was sent a message that breaks its rules",
+        })
+    }
+}
+
+impl StoreMessage for FromStore {
+    fn is_bounded(&self) -> bool {
+        match self {
+            Self::Bytes { bytes, .. } => bytes.len() <= MAX_PIECE,
+            Self::Unknown(volumes) => volumes.len() <= MAX_VOLUMES_LISTED,
+            Self::Surveyed(volumes) => volumes.len() <= MAX_VOLUMES_LISTED,
+            _ => true,
+        }
+    }
+}
