@@ -76,7 +76,7 @@ pub enum FromStore {
     /// The next volumes, in the order of their ids. It is empty after the last.
     Surveyed(Vec<CopyStatus>),
     /// The link's last message. A link that ends without one may be dialled again at once.
-    Refused(StoreRefusal),
+    Refused(LinkRefusal),
 }
 
 /// Why a store gives no receipt for a head.
@@ -128,7 +128,7 @@ pub struct CopyStatus {
 
 /// Why a store ends a link.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum StoreRefusal {
+pub enum LinkRefusal {
     /// The caller's machine or the store's is not in the volume's group.
     NotInGroup,
     /// The store has too little room left to reserve the volume's quota.
@@ -162,7 +162,7 @@ impl fmt::Display for Shortfall {
     }
 }
 
-impl fmt::Display for StoreRefusal {
+impl fmt::Display for LinkRefusal {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str(match self {
             Self::NotInGroup => "the volume's group does not list both machines",

@@ -17,7 +17,7 @@
 mod answer;
 mod request;
 
-pub use answer::{CopyStatus, FromStore, Shortfall, StoreRefusal, Vacancy};
+pub use answer::{CopyStatus, FromStore, LinkRefusal, Shortfall, Vacancy};
 pub use request::{Completes, FilePiece, ToStore};
 
 use serde::Serialize;
