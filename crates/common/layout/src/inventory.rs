@@ -2,6 +2,7 @@
 
 use crate::{Damage, FileName};
 use serde::{Deserialize, Serialize};
+use tallyguard_protocol::group::GroupId;
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::wire::Format;
 
@@ -28,17 +29,6 @@ pub struct Listed {
     pub length: u64,
     /// BLAKE3 of those bytes. A log of version 4 has the digest of its last record in place of that, which
     /// covers the same bytes, and which whoever has written or followed the log already knows.
-    pub hash: Hash,
-}
-
-/// A signed list of stores. A later one compares greater.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct GroupId {
-    /// Of the key that signed the list.
-    pub signer_serial: u32,
-    /// Orders the lists of one key.
-    pub number: u32,
-    /// Of the list.
     pub hash: Hash,
 }
 

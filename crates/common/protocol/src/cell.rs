@@ -1,7 +1,7 @@
 //! A cell's genesis rules, which give its lineage, and its certificate, which gives its identity.
 
 use crate::authority::{Authority, MAX_ROOTS};
-use crate::ids::{CellId, Hash, Lineage, MemberId, PublicKey, Route, SeatId};
+use crate::ids::{CellId, Hash, Lineage, MAX_ZONE_NAME, MemberId, PublicKey, Route, SeatId};
 use crate::signed::Statement;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -12,7 +12,6 @@ pub const MAX_SEATS: usize = 16;
 pub const VOTER_COUNTS: [u8; 3] = [3, 5, 7];
 /// The limit on a new cell's records, and the highest that its operator may set.
 pub const MAX_VOLUMES: u64 = 16_000_000;
-const MAX_ZONE_NAME: usize = 64;
 
 /// A place for one node, bound to one machine.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

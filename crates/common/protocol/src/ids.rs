@@ -89,6 +89,8 @@ byte_names! {
 /// A seat's number within its cell.
 pub type SeatId = u16;
 
+pub(crate) const MAX_ZONE_NAME: usize = 64;
+
 /// The first `N` bytes of a hash or key.
 pub(crate) fn prefix<const N: usize>(bytes: &[u8]) -> [u8; N] {
     std::array::from_fn(|at| bytes[at])

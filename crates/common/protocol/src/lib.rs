@@ -6,6 +6,7 @@
 //! 2. [`frame`] and [`handshake`]: how a program asks, and why it can believe the answer.
 //! 3. [`authority`], [`manifest`] and [`token`]: the chain from the root keys to one launch.
 //! 4. [`cell`], [`founding`], [`activation`] and [`order`]: how a cell starts, recovers and is steered.
+//! 5. [`group`] and [`store_link`]: who may keep a volume's copies, and how it proves that.
 #![forbid(unsafe_code)]
 
 pub mod activation;
@@ -14,6 +15,7 @@ pub mod authority;
 pub mod cell;
 pub mod census;
 pub mod cipher;
+pub mod copied_volume;
 pub mod dating;
 pub mod disk;
 pub mod duty;
@@ -22,6 +24,7 @@ pub mod event;
 pub mod floors;
 pub mod founding;
 pub mod frame;
+pub mod group;
 pub mod handshake;
 pub mod ids;
 pub mod keys;
@@ -38,6 +41,8 @@ pub mod short_reply;
 mod signature_cache;
 pub mod signed;
 pub mod status;
+pub mod store_link;
+pub mod store_settings;
 #[cfg(feature = "testbed")]
 pub mod testbed;
 pub mod timing;

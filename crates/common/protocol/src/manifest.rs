@@ -2,6 +2,7 @@
 
 use crate::authority::Delegated;
 use crate::cell::{CellRef, Origin};
+use crate::group::Copies;
 use crate::ids::{Hash, VolumeId};
 use crate::limits::Limits;
 use crate::signed::{Statement, Untrusted};
@@ -30,7 +31,14 @@ pub enum Role {
     /// A kind of its own, so that a manifest without files keeps its bytes and its signature, and
     /// so that a platform which would not measure the files cannot read the manifest.
     ProgramWithFiles(Program, Vec<MeasuredFile>),
+    /// A program whose volume is kept by stores. No platform or node of release 0.6 reads it.
+    ProgramWithCopies(Program, Vec<MeasuredFile>, Copies),
+    /// Keeps copies of volumes, for any cell of the mesh. It gets no volume's key.
+    Store,
 }
+
+/// The name under which a cell keeps the floor on stores' security versions.
+pub const STORE_PROGRAM: &str = "tallyguard-store";
 
 /// No manifest names more files. Their names and hashes must fit in a handshake.
 pub const MAX_FILES: usize = 8;
@@ -59,7 +67,9 @@ impl Statement for Manifest {
     const KIND: &'static str = "manifest";
 
     fn is_within(&self, limits: &Limits) -> bool {
-        self.program().is_ok_and(|program| limits.allow_launch(&program.name, &program.volume))
+        // Copies take room in stores that other keys' volumes share.
+        self.copies().is_none()
+            && self.program().is_ok_and(|it| limits.allow_launch(&it.name, &it.volume))
     }
 }
 
@@ -80,15 +90,24 @@ impl Manifest {
 
     pub fn program(&self) -> Result<&Program, Untrusted> {
         match &self.role {
-            Role::Program(program) | Role::ProgramWithFiles(program, _) => Ok(program),
-            Role::Node => Err(Untrusted::Role("a program")),
+            Role::Program(program)
+            | Role::ProgramWithFiles(program, _)
+            | Role::ProgramWithCopies(program, ..) => Ok(program),
+            Role::Node | Role::Store => Err(Untrusted::Role("a program")),
         }
     }
 
     pub fn files(&self) -> &[MeasuredFile] {
         match &self.role {
-            Role::ProgramWithFiles(_, files) => files,
-            Role::Node | Role::Program(_) => &[],
+            Role::ProgramWithFiles(_, files) | Role::ProgramWithCopies(_, files, _) => files,
+            Role::Node | Role::Store | Role::Program(_) => &[],
+        }
+    }
+
+    pub fn copies(&self) -> Option<&Copies> {
+        match &self.role {
+            Role::ProgramWithCopies(.., copies) => Some(copies),
+            Role::Node | Role::Store | Role::Program(_) | Role::ProgramWithFiles(..) => None,
         }
     }
 

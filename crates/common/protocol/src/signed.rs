@@ -1,5 +1,6 @@
 //! Statements with signatures. The body is reached by verifying it, or by a name that says not.
 
+use crate::group::BadGroup;
 use crate::ids::{Hash, PublicKey, Signature};
 use crate::keys::SigningKey;
 use crate::limits::Limits;
@@ -43,6 +44,12 @@ pub enum Untrusted {
     AlteredCharter,
     #[error("the {0} is outside the limits of the key that signed it")]
     OutsideLimits(&'static str),
+    #[error("the manifest's group of stores is unsound: {0}")]
+    Group(#[from] BadGroup),
+    #[error("the {0}'s machine is not in the volume's group of stores")]
+    OutsideGroup(&'static str),
+    #[error("the store's security version or signing key is retired")]
+    RetiredStore,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

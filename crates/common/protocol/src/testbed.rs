@@ -5,6 +5,7 @@ use crate::authority::{Authority, Delegation, Signer};
 use crate::cell::{CellRef, GenesisRules, Origin, RecoveryRule, Seat};
 use crate::founding::{Charter, Offer, draft_genesis};
 use crate::frame::{AuthenticatedRequest, Request, SessionRoot};
+use crate::group::{Copies, GroupZone, StoreFloors, StoreGroup};
 use crate::ids::Hash;
 use crate::keys::{CellSecret, Secret, SigningKey};
 use crate::limits::Limits;
@@ -179,6 +180,45 @@ impl Testbed {
     /// Launches a program whose volume is born in `cell`.
     pub fn launch_program(&self, cell: &Charter, volume: &str) -> Credentials {
         self.launch(100, Self::program_manifest(cell.body.rules.origin(), cell.reference(), volume))
+    }
+
+    /// Machine `n` is in zone `n % 3`.
+    pub fn group(&self, number: u32, machines: &[u64]) -> StoreGroup {
+        let zone = |zone: usize| GroupZone {
+            name: format!("zone-{zone}"),
+            machines: (machines.iter().filter(|&&it| it % 3 == zone as u64))
+                .map(|&it| key(&self.seed, "machine", it).public())
+                .collect(),
+        };
+        StoreGroup { number, zones: std::array::from_fn(zone) }
+    }
+
+    /// The same program, with copies.
+    pub fn with_copies(manifest: Manifest, group: StoreGroup, space: u64) -> Manifest {
+        let program = manifest.program().expect("the manifest is a program's").clone();
+        let copies = Copies { group, space, store_floors: StoreFloors::default() };
+        let role = Role::ProgramWithCopies(program, manifest.files().to_vec(), copies);
+        Manifest { role, ..manifest }
+    }
+
+    pub fn store_manifest(origin: Origin) -> Manifest {
+        Manifest { role: Role::Store, ..Self::node_manifest(origin) }
+    }
+
+    pub fn launch_store(&self, cell: &Charter, machine: u64) -> Credentials {
+        self.launch(machine, Self::store_manifest(cell.body.rules.origin()))
+    }
+
+    /// Launches a program whose volume is born in `cell`, and may take 1 GiB in `group`'s stores.
+    pub fn launch_with_copies(
+        &self,
+        cell: &Charter,
+        machine: u64,
+        volume: &str,
+        group: &StoreGroup,
+    ) -> Credentials {
+        let manifest = Self::program_manifest(cell.body.rules.origin(), cell.reference(), volume);
+        self.launch(machine, Self::with_copies(manifest, group.clone(), 1 << 30))
     }
 }
 

@@ -94,6 +94,10 @@ impl Token {
         }
     }
 
+    pub(crate) fn manifest(&self) -> &SignedManifest {
+        &self.launch.unverified().manifest
+    }
+
     pub(crate) fn dated(mut self, date: MessageDate, key: &LaunchKey) -> Self {
         self.launch.signatures.push(date.signed_by(key));
         self
@@ -181,6 +185,7 @@ pub struct Credentials {
     pub token: Token,
     pub launch_key: LaunchKey,
     /// The same on every machine and release: one for each volume, one for a lineage's nodes.
+    /// A store seals nothing, and gets one that no other launch has.
     pub sealing_key: Secret,
 }
 
@@ -248,7 +253,9 @@ impl Machine {
             return Err(Untrusted::ForeignAuthority);
         }
         // A stranger may name their own roots here, but those hash to another lineage and key.
-        signed.verify(authority)?;
+        if let Some(copies) = signed.verify(authority)?.copies() {
+            copies.group.check()?;
+        }
         signed.trim(authority);
         Ok(self.issue_unchecked(signed, seed))
     }
@@ -257,7 +264,11 @@ impl Machine {
         let manifest = signed.unverified();
         let volume = manifest.program().ok().map(|program| &program.volume);
         let sealed_to = crate::wire::canonical(&(manifest.origin.lineage(), volume));
-        let sealing_key = self.sealing_root.derive("tallyguard sealing key", &sealed_to);
+        let sealing_key = match manifest.role {
+            // It has no volume either, and must not get the nodes' key.
+            Role::Store => seed.derive("tallyguard store's sealing key", &[]),
+            _ => self.sealing_root.derive("tallyguard sealing key", &sealed_to),
+        };
         let launch_key = LaunchKey::new(seed);
         let launch =
             Signed::by(LaunchStatement { manifest: signed, key: launch_key.public() }, &self.key);

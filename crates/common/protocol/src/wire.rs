@@ -26,6 +26,8 @@ pub const LOG_END: Format = Format::new("log end", 1);
 pub const LOG_ENTRY: Format = Format::new("log entry", 2);
 /// What a node and its keeper send each other.
 pub const KEEPER_LINK: Format = Format::new("keeper link", 1);
+/// The payloads of the handshake on a link to a store.
+pub const STORE_LINK: Format = Format::new("store link", 1);
 /// Launch requests, and the handover to an enclave.
 pub const LAUNCH: Format = Format::new("launch message", 1);
 pub const MACHINE_SECRETS: Format = Format::new("machine secrets", 1);

@@ -10,6 +10,7 @@ mod record;
 mod recovery;
 mod signatures;
 mod sizes;
+mod stores;
 
 /// The same cases at every run.
 fn seeded() -> proptest::test_runner::Config {

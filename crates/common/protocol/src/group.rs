@@ -1,0 +1,143 @@
+//! Which machines may keep a volume's copies.
+//!
+//! A group is part of a program's manifest, so the operator signs it. A host may say where a store
+//! listens, but never who is one: any two hostile hosts could otherwise take a volume and destroy it.
+
+use crate::ids::{Hash, MAX_ZONE_NAME, PublicKey, VolumeId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// A volume with copies has one in each of this many zones.
+pub const COPIES: usize = 3;
+/// A volume's home, and a spare.
+pub const MAX_MACHINES_IN_A_ZONE: usize = 2;
+
+/// What a manifest says of a volume's copies.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Copies {
+    pub group: StoreGroup,
+    /// The most bytes that the volume's files may take in each store.
+    pub space: u64,
+    pub store_floors: StoreFloors,
+}
+
+/// The program believes no store below these. A cell stops answering a retired store, but a flawed
+/// one could still give receipts.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StoreFloors {
+    pub security_version: u32,
+    pub signer_serial: u32,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StoreGroup {
+    /// Higher in each group that the operator plans, so that a volume never goes back to an old one.
+    pub number: u32,
+    pub zones: [GroupZone; COPIES],
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GroupZone {
+    pub name: String,
+    pub machines: Vec<PublicKey>,
+}
+
+/// One of a group's zones. It means nothing in another group.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ZoneIndex(u8);
+
+impl ZoneIndex {
+    pub const ALL: [Self; COPIES] = [Self(0), Self(1), Self(2)];
+
+    pub fn get(self) -> usize {
+        self.0.into()
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum BadGroup {
+    #[error("its zones need different names of 1 to {MAX_ZONE_NAME} bytes")]
+    ZoneNames,
+    #[error("each of its zones needs 1 to {MAX_MACHINES_IN_A_ZONE} machines")]
+    MachineCount,
+    #[error("it names a machine twice")]
+    RepeatedMachine,
+}
+
+impl StoreGroup {
+    pub fn check(&self) -> Result<(), BadGroup> {
+        let names = BTreeSet::from_iter(self.zones.iter().map(|zone| &zone.name));
+        if names.len() < COPIES || !names.iter().all(|it| (1..=MAX_ZONE_NAME).contains(&it.len())) {
+            return Err(BadGroup::ZoneNames);
+        }
+        if !self.zones.iter().all(|it| (1..=MAX_MACHINES_IN_A_ZONE).contains(&it.machines.len())) {
+            return Err(BadGroup::MachineCount);
+        }
+        let distinct = BTreeSet::from_iter(self.machines().map(|(_, machine)| machine));
+        match distinct.len() == self.machines().count() {
+            true => Ok(()),
+            false => Err(BadGroup::RepeatedMachine),
+        }
+    }
+
+    pub fn machines(&self) -> impl Iterator<Item = (ZoneIndex, PublicKey)> {
+        let zones = ZoneIndex::ALL.into_iter().zip(&self.zones);
+        zones.flat_map(|(index, zone)| zone.machines.iter().map(move |&machine| (index, machine)))
+    }
+
+    /// None unless the machine is a member.
+    pub fn zone_of(&self, machine: PublicKey) -> Option<ZoneIndex> {
+        self.machines().find(|&(_, member)| member == machine).map(|(zone, _)| zone)
+    }
+
+    /// The machine that keeps the volume in each zone. Each machine draws its own lot, so a change
+    /// of one member moves no volume between the others.
+    ///
+    /// # Panics
+    /// If a zone has no machine, which [`Self::check`] rules out.
+    pub fn homes(&self, volume: VolumeId) -> [PublicKey; COPIES] {
+        self.zones.each_ref().map(|zone| {
+            let lot = |&machine: &PublicKey| Hash::of("tallyguard home", &(volume, machine));
+            zone.machines.iter().copied().max_by_key(lot).expect("each zone has a machine")
+        })
+    }
+
+    /// The machine that stands in for each home.
+    pub fn spares(&self, volume: VolumeId) -> [Option<PublicKey>; COPIES] {
+        let homes = self.homes(volume);
+        let spare = |zone: &GroupZone| zone.machines.iter().copied().find(|it| !homes.contains(it));
+        self.zones.each_ref().map(spare)
+    }
+
+    pub fn is_home(&self, volume: VolumeId, machine: PublicKey) -> bool {
+        self.homes(volume).contains(&machine)
+    }
+
+    /// Its name, in a manifest that the key with this serial has signed.
+    pub fn id(&self, signer_serial: u32) -> GroupId {
+        GroupId { signer_serial, number: self.number, hash: Hash::of("tallyguard group", self) }
+    }
+}
+
+/// A signed list of stores. A later one compares greater.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GroupId {
+    /// Of the key that signed the list.
+    pub signer_serial: u32,
+    /// Orders the lists of one key.
+    pub number: u32,
+    /// Of the list.
+    pub hash: Hash,
+}
+
+impl GroupId {
+    /// Whether a launch with this group may own a volume whose head names `head`. A host can launch
+    /// any manifest that was ever signed, and must not bring back stores that the operator dropped.
+    pub fn may_replace(self, head: Option<Self>) -> bool {
+        head.is_none_or(|head| self.hash == head.hash || self > head)
+    }
+}

@@ -1,0 +1,106 @@
+//! Who may be at the other end of a link to a store.
+
+use crate::authority::Authority;
+use crate::copied_volume::CopiedVolume;
+use crate::group::{Copies, ZoneIndex};
+use crate::ids::{OwnerId, PublicKey};
+use crate::manifest::Role;
+use crate::signed::Untrusted;
+use crate::token::{Credentials, Identity, Token, VerifiedToken};
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum LinkPeer {
+    Store(StorePeer),
+    Program(Box<ProgramPeer>),
+    /// Anyone at all, such as the operator's tool. It may be told counts and receipts, but no file.
+    Visitor,
+}
+
+/// A store of this mesh. Whether it may have a volume depends on that volume's group.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct StorePeer {
+    pub machine: PublicKey,
+    pub launch: OwnerId,
+}
+
+/// A program whose group has both its own machine and this store's.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ProgramPeer {
+    pub machine: PublicKey,
+    pub zone: ZoneIndex,
+    /// What the volume's record calls it, once it is the owner.
+    pub launch: OwnerId,
+    pub security_version: u32,
+    pub volume: CopiedVolume,
+}
+
+impl LinkPeer {
+    /// What the launch of `token` is to `me`. A link also proves that the other end is that launch.
+    pub fn attest(token: &Token, me: &Credentials) -> Result<Self, Untrusted> {
+        Standpoint::of(me).judge(token, |_| Ok(()))
+    }
+}
+
+/// What one end needs to know of itself in order to judge the other.
+pub(super) struct Standpoint {
+    authority: Authority,
+    kind: EndKind,
+}
+
+enum EndKind {
+    Store(PublicKey),
+    Program(PublicKey, Box<Copies>),
+    Visitor,
+}
+
+impl Standpoint {
+    pub fn of(me: &Credentials) -> Self {
+        let Identity { manifest, machine, .. } = me.identity();
+        let kind = match &manifest.role {
+            Role::Store => EndKind::Store(machine),
+            Role::ProgramWithCopies(.., copies) => EndKind::Program(machine, copies.clone().into()),
+            Role::Node | Role::Program(_) | Role::ProgramWithFiles(..) => EndKind::Visitor,
+        };
+        Self { authority: manifest.origin.authority.clone(), kind }
+    }
+
+    pub fn of_a_visitor(authority: &Authority) -> Self {
+        Self { authority: authority.clone(), kind: EndKind::Visitor }
+    }
+
+    pub fn attest(&self, token: &Token, remote_key: Option<&[u8]>) -> Result<LinkPeer, Untrusted> {
+        self.judge(token, |verified| verified.holds(remote_key).map(drop))
+    }
+
+    fn judge(
+        &self,
+        token: &Token,
+        check_holder: impl FnOnce(VerifiedToken) -> Result<(), Untrusted>,
+    ) -> Result<LinkPeer, Untrusted> {
+        let verified = token.verify(&self.authority)?;
+        check_holder(verified)?;
+        let Identity { manifest, signer_serial, machine, key } = *verified;
+        let (launch, security_version) = (key.owner_id(), manifest.security_version);
+        let store = LinkPeer::Store(StorePeer { machine, launch });
+        match (&self.kind, &manifest.role) {
+            (EndKind::Store(_) | EndKind::Visitor, Role::Store) => Ok(store),
+            (EndKind::Program(own_machine, copies), Role::Store) => {
+                copies.group.zone_of(*own_machine).ok_or(Untrusted::OutsideGroup("program"))?;
+                copies.group.zone_of(machine).ok_or(Untrusted::OutsideGroup("store"))?;
+                let floors = copies.store_floors;
+                let is_current = security_version >= floors.security_version
+                    && signer_serial >= floors.signer_serial;
+                if is_current { Ok(store) } else { Err(Untrusted::RetiredStore) }
+            }
+            (EndKind::Program(..) | EndKind::Visitor, _) => Err(Untrusted::Role("a store")),
+            (EndKind::Store(own_machine), _) => {
+                let volume = CopiedVolume::verify(token.manifest(), &self.authority)?;
+                let group = volume.group();
+                group.zone_of(*own_machine).ok_or(Untrusted::OutsideGroup("store"))?;
+                let zone = group.zone_of(machine).ok_or(Untrusted::OutsideGroup("program"))?;
+                let program = ProgramPeer { machine, zone, launch, security_version, volume };
+                Ok(LinkPeer::Program(program.into()))
+            }
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! What a host tells its store and its programs about stores. None of it is signed, so it says only
+//! where things are. The link to an address proves who listens there.
+
+use crate::ids::PublicKey;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::fmt;
+use std::net::SocketAddr;
+use std::str::FromStr;
+
+/// What the host tells a store at launch, as JSON.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreSettings {
+    /// The host's agent, through which the store reads heads.
+    pub agent: SocketAddr,
+    pub listen: SocketAddr,
+    #[serde(default)]
+    pub metrics: Option<SocketAddr>,
+    pub stores: StoreAddresses,
+}
+
+/// Where each machine's store listens. As text it is `KEY=ADDRESS,KEY=ADDRESS`.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct StoreAddresses(pub BTreeMap<PublicKey, SocketAddr>);
+
+impl StoreAddresses {
+    /// The name of the setting that gives these to a program.
+    pub const SETTING: &str = "tallyguard.stores";
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{0:?} is not a machine's key, an equals sign and an address")]
+pub struct BadStoreAddress(String);
+
+impl FromStr for StoreAddresses {
+    type Err = BadStoreAddress;
+
+    fn from_str(text: &str) -> Result<Self, BadStoreAddress> {
+        let parse = |entry: &str| {
+            let (machine, address) = entry.split_once('=')?;
+            Some((machine.parse().ok()?, address.parse().ok()?))
+        };
+        let entries = text.split_terminator(',');
+        let entries = entries.map(|it| parse(it).ok_or_else(|| BadStoreAddress(it.into())));
+        entries.collect::<Result<_, _>>().map(Self)
+    }
+}
+
+impl fmt::Display for StoreAddresses {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let entries = self.0.iter().map(|(machine, address)| format!("{machine}={address}"));
+        f.write_str(&Vec::from_iter(entries).join(","))
+    }
+}
+
+impl From<StoreAddresses> for String {
+    fn from(addresses: StoreAddresses) -> Self {
+        addresses.to_string()
+    }
+}
+
+impl TryFrom<String> for StoreAddresses {
+    type Error = BadStoreAddress;
+
+    fn try_from(text: String) -> Result<Self, BadStoreAddress> {
+        text.parse()
+    }
+}
