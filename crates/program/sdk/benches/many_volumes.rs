@@ -10,6 +10,8 @@ use std::time::{Duration, Instant};
 use tallyguard_protocol::envelope::{Envelope, Kind};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::testbed::Testbed;
+use tallyguard_sdk::FileName;
+use tallyguard_sdk::protocol::Hash;
 use tallyguard_sdk::testbed::MemoryCell;
 use tallyguard_sdk::{Completion, Disk, DiskOp, DiskReply, Inbox, Link, Options, Pending, Volume};
 
@@ -34,6 +36,10 @@ struct Host {
 impl Disk for Host {
     fn submit(&self, op: DiskOp, done: Completion) {
         self.queues.lock().unwrap().disk.push((matches!(op, DiskOp::List { .. }), done));
+    }
+
+    fn read_block(&self, _: FileName, _: u32, _: u32, _: Hash) -> std::io::Result<Vec<u8>> {
+        unreachable!("the volume is too small to spill")
     }
 }
 

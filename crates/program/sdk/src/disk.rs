@@ -6,7 +6,7 @@ use crate::Fingerprint;
 use rustix::io::Errno;
 use std::io;
 use std::time::Duration;
-pub use tallyguard_layout::{FileKind, FileName};
+pub use tallyguard_layout::{FileKind, FileName, GroupId};
 use tallyguard_protocol::ids::{Digest, Hash};
 
 /// The last bytes of a disk. On a small disk it is an eighth.
@@ -104,6 +104,10 @@ pub enum News {
     },
     /// The mesh has held this digest, which an append of this instance ended in.
     Acked(Digest),
+    /// Whether writes are held back until a file in another [`Lane`] is whole.
+    WritesWait(bool),
+    /// Whether the mesh has left the owner's requests unanswered for a second. An idle owner makes none.
+    MeshIsSilent(bool),
     /// The instance has ended, well or badly, and asks for nothing more.
     Ended,
 }
@@ -172,6 +176,8 @@ pub(crate) fn is_shortage(error: &io::Error) -> bool {
 pub enum Lane {
     /// Booting, and the log.
     Main,
-    /// Checkpoints, which must not hold up the log.
+    /// Checkpoints and spills, which must not hold up the log.
     Background,
+    /// Merges, which must not hold up a spill.
+    Merge,
 }

@@ -61,7 +61,9 @@ mod volume;
 mod wiped;
 
 pub use attest::{Attestation, BadAttestation, Expected, ExpectedCell, Position, Proof};
-pub use disk::{BootFiles, DiskOp, DiskReply, DiskResult, Ends, FileKind, FileName, Lane, News};
+pub use disk::{
+    BootFiles, DiskOp, DiskReply, DiskResult, Ends, FileKind, FileName, GroupId, Lane, News,
+};
 pub use driver::{Completion, Disk, Inbox, Link};
 pub use ending::Ending;
 pub use error::{Code, Error, IoFailure, Refusal, Stall};

@@ -5,7 +5,7 @@
 use crate::{Completion, Disk, DiskOp, DiskReply, DiskResult, Error, FileName, Inbox, Link};
 use crate::{Options, TICK, bare, blocking};
 use std::collections::BTreeMap;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -14,7 +14,7 @@ use tallyguard_protocol::envelope::{Envelope, Kind};
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::frame::{Answer, SessionRoot};
 use tallyguard_protocol::handshake::Responder;
-use tallyguard_protocol::ids::VolumeId;
+use tallyguard_protocol::ids::{Hash, VolumeId};
 use tallyguard_protocol::record::VolumeState;
 use tallyguard_protocol::testbed::{PaperCell, Testbed};
 use tallyguard_protocol::token::Credentials;
@@ -70,6 +70,16 @@ impl Files {
         }
         Ok(DiskReply::Done)
     }
+
+    /// For [`Disk::read_block`].
+    ///
+    /// # Errors
+    /// If the file is missing, or too short.
+    pub fn read_block(&self, file: FileName, offset: u32, length: u32) -> io::Result<Vec<u8>> {
+        let rest = self.0.get(&file).ok_or(ErrorKind::NotFound)?.get(offset as usize..);
+        let block = rest.and_then(|rest| rest.get(..length as usize));
+        Ok(block.ok_or(ErrorKind::UnexpectedEof)?.to_vec())
+    }
 }
 
 /// Clones share the files, as two instances in one directory would.
@@ -98,6 +108,10 @@ impl Disk for MemoryDisk {
             let result = disk.files().perform(op);
             done.finish(result);
         });
+    }
+
+    fn read_block(&self, file: FileName, offset: u32, length: u32, _: Hash) -> io::Result<Vec<u8>> {
+        self.files().read_block(file, offset, length)
     }
 }
 

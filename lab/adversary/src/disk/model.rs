@@ -109,6 +109,13 @@ impl ModelDisk {
         })
     }
 
+    /// For [`tallyguard_sdk::Disk::read_block`].
+    pub fn read_block(&self, file: FileName, offset: u32, length: u32) -> io::Result<Vec<u8>> {
+        let bytes =
+            self.lock().files.get(&file).map(|it| it.read(offset as usize, length as usize));
+        bytes.filter(|it| it.len() == length as usize).ok_or(io::ErrorKind::NotFound.into())
+    }
+
     /// Whether some file holds bytes that are only in the cache, and always will be.
     pub fn has_lost_writes(&self) -> bool {
         self.lock().files.values().any(|file| !file.lost.is_empty())

@@ -1,6 +1,8 @@
 //! A modelled disk as the SDK's [`Disk`], with syncs that take as long as the caller says.
 
 use super::{ModelDisk, Started};
+use tallyguard_sdk::FileName;
+use tallyguard_sdk::protocol::Hash;
 use tallyguard_sdk::{Completion, Disk, DiskOp};
 
 /// A sync that a volume is waiting for.
@@ -45,5 +47,15 @@ impl<S: Fn(PendingSync) + Send + Sync + 'static> Disk for Mounted<S> {
             Some(started) => done.finish(started.reply),
             None => {}
         }
+    }
+
+    fn read_block(
+        &self,
+        file: FileName,
+        offset: u32,
+        length: u32,
+        _: Hash,
+    ) -> std::io::Result<Vec<u8>> {
+        self.disk.read_block(file, offset, length)
     }
 }

@@ -11,6 +11,8 @@ use rand::Rng;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
+use tallyguard_sdk::FileName;
+use tallyguard_sdk::protocol::Hash;
 use tallyguard_sdk::{Completion, Disk, DiskOp, News};
 
 /// When one host's disk is slow, from the start of the measured time, and by how much.
@@ -56,6 +58,16 @@ impl Disk for Slowed {
 
     fn note(&self, news: News) {
         self.disk.note(news);
+    }
+
+    fn read_block(
+        &self,
+        file: FileName,
+        offset: u32,
+        length: u32,
+        hash: Hash,
+    ) -> std::io::Result<Vec<u8>> {
+        self.disk.read_block(file, offset, length, hash)
     }
 }
 

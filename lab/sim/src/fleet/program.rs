@@ -85,6 +85,7 @@ impl World {
             cell: CellRef { id: old_pin.unwrap_or(charter.id()), ..charter.reference() },
             entropy: keys::secret(&id),
             purpose,
+            group: None,
         };
         // Whoever has a revoked machine's secrets goes on trying them.
         let is_thief = !of.revoked_machines.is_empty() && !self.is_calm() && self.rng.chance(0.4);

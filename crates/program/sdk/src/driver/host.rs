@@ -1,12 +1,14 @@
 //! The host's network, timer and disk, as a volume sees them. None of them is trusted.
 
 use super::{Driver, DriverState};
-use crate::disk::{DiskOp, DiskResult, Lane, News};
+use crate::disk::{DiskOp, DiskResult, FileName, Lane, News};
 use crate::recovery_watch::RecoveryWatch;
+use std::io;
 use std::sync::Weak;
 use std::task::{Poll, Waker};
 use std::time::SystemTime;
 use tallyguard_protocol::envelope::{Envelope, Kind};
+use tallyguard_protocol::ids::Hash;
 
 /// Carries a volume's envelopes to the mesh and back. Only [`Self::block_until`] may block.
 pub trait Link: Send + Sync + 'static {
@@ -46,11 +48,25 @@ pub trait Disk: Send + Sync + 'static {
     /// neither block nor finish an operation.
     fn note(&self, _news: News) {}
 
-    /// How many more bytes the disk would take, if it can tell. Work that the program has not asked for
-    /// is put off while they are too few, since a write that fills the disk ends the instance.
-    fn free_bytes(&self) -> Option<u64> {
-        None
+    /// How many more bytes the disk would take, or `u64::MAX` if it cannot tell. Work that the program has
+    /// not asked for is put off while they are too few, since a write that fills the disk ends the instance.
+    fn room(&self) -> u64 {
+        u64::MAX
     }
+
+    /// Reads part of a segment whose last append has been answered, and blocks until it has. Any number of
+    /// threads call it at once, none with the volume's lock. `hash` is BLAKE3 of the right bytes, so that a
+    /// disk with several copies can choose. The volume checks it too.
+    ///
+    /// # Errors
+    /// `TimedOut` if no copy can be reached for now. Any other error is taken for damage.
+    fn read_block(
+        &self,
+        file: FileName,
+        offset: u32,
+        length: u32,
+        hash: Hash,
+    ) -> io::Result<Vec<u8>>;
 }
 
 /// Where a [`Link`] delivers. It does not keep the volume alive.

@@ -139,7 +139,7 @@ impl Driver {
     }
 
     pub fn free_disk_bytes(&self) -> Option<u64> {
-        self.disk.as_ref()?.free_bytes()
+        Some(self.disk.as_ref()?.room()).filter(|room| *room < u64::MAX)
     }
 
     pub fn spin_while_locked(&self) {

@@ -160,8 +160,14 @@ impl Reader {
         let entries = self.cipher.open(block, scanned.clear_len)?;
         *last = scanned.digest;
         let (digest, acked) = (scanned.digest, scanned.acked);
-        let record =
-            OpenedRecord { digest, acked, entries, checkpoint_hash: None, rests_on_more: false };
+        let record = OpenedRecord {
+            digest,
+            acked,
+            entries,
+            checkpoint_hash: None,
+            group: None,
+            rests_on_more: false,
+        };
         match scanned.has_inventory {
             true => record.with_lists(self.file, &scanned.inventory).map(Some),
             false => Ok(Some(record)),

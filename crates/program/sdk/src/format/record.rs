@@ -1,7 +1,7 @@
 //! What a boot learns from one record, in any version.
 
 use super::file::NO_RUNS;
-use tallyguard_layout::{Damage, FileName, Inventory, Witness, counter_of};
+use tallyguard_layout::{Damage, FileName, GroupId, Inventory, Witness, counter_of};
 use tallyguard_protocol::ids::{Digest, Hash};
 
 /// A record whose tag is right. Only its digest can show that it is the volume's true one.
@@ -12,7 +12,9 @@ pub(crate) struct OpenedRecord<'a> {
     pub entries: &'a [u8],
     /// What `Reader::checkpoint_hash` gives for the checkpoint that this record's log starts from.
     pub checkpoint_hash: Option<Hash>,
-    /// It names segments or stores, so these files alone are not the whole volume.
+    /// That of its own inventory.
+    pub group: Option<GroupId>,
+    /// It names segments, so these files alone are not the whole volume.
     pub rests_on_more: bool,
 }
 
@@ -25,8 +27,8 @@ impl OpenedRecord<'_> {
     pub(super) fn with_lists(self, log: FileName, inventory: &Inventory) -> Result<Self, Damage> {
         let (entries, runs) = self.entries.split_last_chunk().ok_or(Damage::Unsealed)?;
         let has_segments = inventory.files.iter().any(|listed| listed.file.is_segment());
-        let rests_on_more = *runs != NO_RUNS || inventory.group.is_some() || has_segments;
+        let rests_on_more = *runs != NO_RUNS || has_segments;
         let checkpoint_hash = inventory.get(log.its_checkpoint()).map(|listed| listed.hash);
-        Ok(Self { entries, checkpoint_hash, rests_on_more, ..self })
+        Ok(Self { entries, checkpoint_hash, rests_on_more, group: inventory.group, ..self })
     }
 }

@@ -18,6 +18,9 @@ use tallyguard_protocol::handshake::HandshakeError;
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::Record;
 
+/// An owner that the mesh leaves unanswered for this long tells its disk.
+const SILENCE_TICKS: u8 = 10;
+
 enum Phase {
     Booting(Box<Claimant>),
     Owning,
@@ -36,6 +39,8 @@ pub(crate) struct BareInstance {
     calls: u64,
     ticks: u64,
     timeout_ticks: u64,
+    /// Those in which an owner has waited for the mesh, since its last answer.
+    unanswered_ticks: u8,
 }
 
 impl BareInstance {
@@ -53,6 +58,7 @@ impl BareInstance {
             calls: 0,
             ticks: 0,
             timeout_ticks,
+            unanswered_ticks: 0,
         }
     }
 
@@ -99,6 +105,7 @@ impl BareInstance {
 
     pub(super) fn receive(&mut self, frame: &[u8]) {
         let Some(heard) = self.channel.hear(frame) else { return };
+        self.unanswered_ticks = 0;
         let result = match &mut self.phase {
             Phase::Booting(claimant) => claimant.hear(heard, &self.channel).map(|claimed| {
                 if let Some(record) = claimed {
@@ -134,11 +141,17 @@ impl BareInstance {
 
     pub(super) fn tick(&mut self) {
         self.ticks += 1;
+        let waits = matches!(self.phase, Phase::Owning) && self.channel.awaits_an_answer();
+        self.unanswered_ticks = self.unanswered_ticks.saturating_add(waits.into());
         self.channel.tick();
         self.ownership.tick();
         let stall = self.channel.stall();
         let result = self.claimant().map_or(Ok(()), |claimant| claimant.tick(stall));
         self.end_on(result);
+    }
+
+    pub(super) fn mesh_is_silent(&self) -> bool {
+        self.unanswered_ticks >= SILENCE_TICKS
     }
 
     /// Fails unless the instance owns the volume and takes calls.

@@ -4,13 +4,14 @@
 //! state that it has verified, so the check of the next head reads only what has been written since.
 //! It keeps nothing else: the round that claims syncs every file, as if it were the first.
 
-use super::Purpose;
 use super::bootable::BootableCheck;
 use super::claimant::Claimant;
+use super::group::check_group;
 use super::load::{LoadStep, Loader};
 use super::replay::Loaded;
 use super::survey::{FileSurvey, Findings};
-use crate::disk::{BootFiles, DiskOp, DiskReply, FileKind, FileName};
+use super::{Launch, Purpose};
+use crate::disk::{BootFiles, DiskOp, DiskReply, FileKind, FileName, GroupId};
 use crate::format::Keys;
 use crate::format::chain::{counter_of, labelled};
 use crate::limits::MAX_FILES;
@@ -36,6 +37,7 @@ pub(super) struct DiskCheck {
     pub findings: Findings,
     /// Whether the disk wants to write the state's files afresh.
     pub is_doubted: bool,
+    pub group: Option<GroupId>,
     purpose: Purpose,
     stage: CheckStage,
     head: Record,
@@ -51,12 +53,13 @@ pub(super) struct DiskCheck {
 type CheckProgress = Result<Option<DiskOp>, Error>;
 
 impl DiskCheck {
-    pub fn new(keys: Keys, purpose: Purpose) -> Self {
+    pub fn new(keys: Keys, &Launch { purpose, group, .. }: &Launch) -> Self {
         Self {
             keys,
             loaded: Loaded::default(),
             findings: Findings::default(),
             is_doubted: false,
+            group,
             purpose,
             stage: CheckStage::Listing,
             head: Record::UNBORN,
@@ -134,6 +137,10 @@ impl DiskCheck {
         claimant: &mut Claimant,
     ) -> CheckProgress {
         let loader = if let CheckStage::Loading(it) = &self.stage { Some(it) } else { None };
+        // Even a load that has not reached the head can earn a fence.
+        if let Some(loader) = loader.filter(|_| self.purpose != Purpose::Verify) {
+            check_group(self.group, loader.group)?;
+        }
         let had_a_state = loader.is_some_and(|it| it.began_with_a_state());
         let refusal = match step {
             Ok(LoadStep::Read(read)) => return Ok(Some(read)),

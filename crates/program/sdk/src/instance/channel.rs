@@ -100,6 +100,10 @@ impl MeshChannel {
         self.next_serial
     }
 
+    pub fn awaits_an_answer(&self) -> bool {
+        self.session.is_none() || self.turned_away || self.first_unanswered < self.next_serial
+    }
+
     /// Why a boot that has run out of time got no answer.
     pub fn stall(&self) -> Stall {
         self.doubt.unwrap_or(Stall::Timeout)

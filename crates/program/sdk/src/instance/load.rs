@@ -11,7 +11,7 @@
 
 use super::cursor::Cursor;
 use super::replay::{Loaded, Replay, Source};
-use crate::disk::{DiskOp, FileKind, FileName};
+use crate::disk::{DiskOp, FileKind, FileName, GroupId};
 use crate::format::Keys;
 use crate::format::reader::Reader;
 use crate::limits::MAX_LIVE;
@@ -50,6 +50,8 @@ enum ReadPurpose {
 pub(super) struct Loader {
     head: Record,
     pub witness: Witness,
+    /// The latest that a replayed record has named.
+    pub group: Option<GroupId>,
     /// The files that the walk back has not yet passed, oldest first.
     earlier: Vec<FileName>,
     beyond: Option<FileName>,
@@ -78,6 +80,7 @@ impl Loader {
         let mut loader = Self {
             head,
             witness,
+            group: None,
             earlier,
             beyond: later.first().copied(),
             stretches: Vec::new(),
@@ -256,13 +259,11 @@ impl Loader {
         while counter_of(self.replay.reached) < counter_of(to) {
             match cursor.reader.next_record() {
                 Ok(Some(record)) if record.rests_on_more => {
-                    return Err(corrupt(
-                        file,
-                        "needs segments or stores, which this release lacks",
-                    ));
+                    return Err(corrupt(file, "needs segments, which this release lacks"));
                 }
                 Ok(Some(record)) => {
                     record.show_to(&mut self.witness);
+                    self.group = self.group.max(record.group);
                     self.replay.apply(file, &record);
                 }
                 Ok(None) if cursor.may_have_more => return self.read(ReadPurpose::Log(cursor, to)),

@@ -9,7 +9,7 @@ use super::replay::{Loaded, Source};
 use super::survey::FileSurvey;
 use super::{Output, Outputs};
 use crate::Error;
-use crate::disk::{DiskOp, DiskReply, FileKind, FileName, Lane};
+use crate::disk::{DiskOp, DiskReply, FileKind, FileName, GroupId, Lane};
 use crate::format::Keys;
 use crate::format::chain::unlogged;
 use crate::format::entry::KeyChange;
@@ -49,6 +49,7 @@ enum Task {
 
 pub(super) struct Log {
     keys: Keys,
+    group: Option<GroupId>,
     epoch: u64,
     backlog: VecDeque<Batch>,
     backlog_bytes: usize,
@@ -94,6 +95,7 @@ impl Log {
     /// `own_files` were there before the claim, and open with the volume's key.
     pub fn new(
         keys: Keys,
+        group: Option<GroupId>,
         claimed: &Record,
         loaded: &Loaded,
         own_files: &[FileName],
@@ -112,6 +114,7 @@ impl Log {
             files.iter().any(|it| fallback.as_ref().is_some_and(|kept| kept.contains(it)));
         Self {
             keys,
+            group,
             epoch,
             // Left to itself it would grow to four, which most volumes never need.
             backlog: VecDeque::with_capacity(1),
@@ -154,6 +157,12 @@ impl Log {
 
     pub fn disk_is_idle(&self) -> bool {
         self.main.is_none() && self.background.is_none()
+    }
+
+    /// Whether writes wait for a checkpoint, and not just for the log.
+    pub fn holds_back_writes(&self) -> bool {
+        let has_waiting = self.tip_is_synced || !self.backlog.is_empty();
+        has_waiting && self.main.is_none() && self.checkpoint.is_some()
     }
 
     /// Queues write `counter`, which `store` does not show yet.
@@ -361,7 +370,7 @@ impl Log {
         };
         let mut files = self.listed.clone();
         files.pop_if(|it| it.file.kind == FileKind::Log && Bug::InventoryForgetsALog.is_planted());
-        Some(Inventory { files, mark, group: None })
+        Some(Inventory { files, mark, group: self.group })
     }
 
     /// Whether an empty write is needed, since none is queued: to carry a checkpoint's hash,
@@ -584,7 +593,7 @@ impl Log {
     fn task(&mut self, lane: Lane) -> &mut Option<Task> {
         match lane {
             Lane::Main => &mut self.main,
-            Lane::Background => &mut self.background,
+            Lane::Background | Lane::Merge => &mut self.background,
         }
     }
 }

@@ -21,9 +21,11 @@ mod budget;
 mod checkpoint;
 mod cursor;
 mod deletion;
+mod group;
 mod healing;
 mod load;
 mod log;
+mod news;
 mod owner;
 mod replay;
 mod survey;
@@ -34,13 +36,14 @@ pub use standby::StandbyState;
 pub(crate) use ticket::CallKind;
 pub use ticket::Ticket;
 
-use crate::disk::{DiskOp, DiskResult, Lane, News};
+use crate::disk::{DiskOp, DiskResult, GroupId, Lane, News};
 use crate::format::Keys;
 use crate::format::entry::KeyChange;
 use crate::limits::MAX_BACKLOG;
 use crate::transaction::check_fit;
 use crate::{Error, Options, Refusal, Stall, Transaction, View};
 use boot::DiskCheck;
+use news::ToldNews;
 use owner::ServingStore;
 use std::collections::VecDeque;
 use tallyguard_protocol::cell::CellRef;
@@ -63,6 +66,8 @@ pub struct Launch {
     pub entropy: Secret,
     /// Whether it claims the volume.
     pub purpose: Purpose,
+    /// The stores that the manifest names. None for a volume with one copy.
+    pub group: Option<GroupId>,
 }
 
 impl Launch {
@@ -79,6 +84,7 @@ impl Launch {
             cell: manifest.program().map_err(not_a_program)?.cell,
             entropy: Secret::random(),
             purpose,
+            group: None,
         })
     }
 }
@@ -146,19 +152,14 @@ pub struct Instance {
     /// How many keys and bytes the boot found.
     found: (usize, usize),
     checkpoint_after: usize,
-    has_told_claim: bool,
-    has_told_end: bool,
+    told: ToldNews,
 }
 
 impl Instance {
     /// Starts to boot.
     pub fn new(launch: Launch, options: Options) -> Self {
         let keys = Keys::new(&launch.sealing_key, launch.volume, &launch.entropy);
-        Self::start(
-            &launch,
-            options,
-            Storage::Booting(Box::new(DiskCheck::new(keys, launch.purpose))),
-        )
+        Self::start(&launch, options, Storage::Booting(Box::new(DiskCheck::new(keys, &launch))))
     }
 
     /// An instance with no key-value store, whose holder does that part through [`Self::with_bare`].
@@ -174,8 +175,7 @@ impl Instance {
             storage,
             found: (0, 0),
             checkpoint_after: options.checkpoint_after,
-            has_told_claim: false,
-            has_told_end: false,
+            told: ToldNews::default(),
         };
         instance.drive();
         instance
@@ -188,17 +188,9 @@ impl Instance {
 
     /// The next thing to tell the disk, before the outputs are carried out. A driver need never ask.
     pub fn next_news(&mut self) -> Option<News> {
-        if let Some(record) = &self.bare.booted
-            && self.bare.ownership.acked() > 0
-            && !std::mem::replace(&mut self.has_told_claim, true)
-        {
-            return Some(News::Claimed { epoch: record.epoch });
-        }
-        if let Some(digest) = self.bare.ownership.untold_ack.take() {
-            return Some(News::Acked(digest));
-        }
-        let has_ended = self.ended().is_some() && !std::mem::replace(&mut self.has_told_end, true);
-        has_ended.then_some(News::Ended)
+        let writes_wait =
+            matches!(&self.storage, Storage::Owning(it) if it.log.holds_back_writes());
+        self.told.next(&mut self.bare, writes_wait)
     }
 
     /// How the boot ended, once it has.

@@ -28,8 +28,14 @@ impl ServingStore {
         checkpoint_after: usize,
         out: &mut Outputs,
     ) -> Self {
-        let mut log =
-            Log::new(boot.keys, claimed, &boot.loaded, &boot.findings.own, checkpoint_after);
+        let mut log = Log::new(
+            boot.keys,
+            boot.group,
+            claimed,
+            &boot.loaded,
+            &boot.findings.own,
+            checkpoint_after,
+        );
         if boot.is_doubted {
             log.repair(out);
         }

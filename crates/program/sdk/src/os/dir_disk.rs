@@ -2,11 +2,12 @@
 
 use super::Directory;
 use super::signals::with_signals_blocked;
-use crate::{Completion, Disk, DiskOp, Lane};
+use crate::{Completion, Disk, DiskOp, FileName, Lane};
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 use tallyguard_enclave::Dir;
+use tallyguard_protocol::ids::Hash;
 
 type DiskJob = (Arc<Directory>, DiskOp, Completion);
 
@@ -59,7 +60,11 @@ impl Disk for DirDisk {
         }
     }
 
-    fn free_bytes(&self) -> Option<u64> {
-        self.files.free_bytes()
+    fn room(&self) -> u64 {
+        self.files.room()
+    }
+
+    fn read_block(&self, file: FileName, offset: u32, length: u32, _: Hash) -> io::Result<Vec<u8>> {
+        self.files.read_block(file, offset, length)
     }
 }

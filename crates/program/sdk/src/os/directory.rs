@@ -6,6 +6,7 @@ use super::held::HeldFiles;
 use super::inherited::{CHANGED, InheritedFiles, STORE, about};
 use super::needed::{NeededFiles, Rereading, check_whole};
 use super::notice::LockNotice;
+use super::open_segments::OpenSegments;
 use crate::disk::{KEPT_FOR_DELETIONS, ROOM_PATIENCE, is_shortage, lacks_a_descriptor};
 use crate::fingerprint::Fingerprinter;
 use crate::{BootFiles, DiskOp, DiskReply, DiskResult, FileKind, FileName};
@@ -39,6 +40,7 @@ pub struct Directory {
     inherited: Mutex<Option<InheritedFiles>>,
     last_removal: Mutex<Option<Instant>>,
     report: Mutex<DamageReport>,
+    open_segments: OpenSegments,
 }
 
 /// A file that this instance created. It appends to no other.
@@ -55,9 +57,20 @@ struct Growing {
 impl Directory {
     /// Takes the directory of one instance of one volume.
     pub fn new(dir: Dir) -> Self {
-        let (log, checkpoint, needed, former, held, inherited, last_removal, report) =
+        let (log, checkpoint, needed, former, held, inherited, last_removal, report, open_segments) =
             Default::default();
-        Self { dir, log, checkpoint, needed, former, held, inherited, last_removal, report }
+        Self {
+            dir,
+            log,
+            checkpoint,
+            needed,
+            former,
+            held,
+            inherited,
+            last_removal,
+            report,
+            open_segments,
+        }
     }
 
     /// Carries out `op`, and returns once it is done.
@@ -107,10 +120,18 @@ impl Directory {
         Ok(DiskReply::Done)
     }
 
-    /// A file system that does not count its blocks says that it has none at all.
-    pub(super) fn free_bytes(&self) -> Option<u64> {
-        let disk = rustix::fs::fstatvfs(&self.dir).ok().filter(|disk| disk.f_blocks > 0)?;
-        Some(disk.f_bavail.saturating_mul(disk.f_frsize))
+    /// For [`crate::Disk::room`]. A file system that does not count its blocks says that it has none at all.
+    pub fn room(&self) -> u64 {
+        let disk = rustix::fs::fstatvfs(&self.dir).ok().filter(|disk| disk.f_blocks > 0);
+        disk.map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
+
+    /// For [`crate::Disk::read_block`].
+    ///
+    /// # Errors
+    /// The operating system's, or `UnexpectedEof` if the file is too short.
+    pub fn read_block(&self, file: FileName, offset: u32, length: u32) -> io::Result<Vec<u8>> {
+        self.open_segments.read(&self.dir, file, offset, length)
     }
 
     /// A file that is not as it was is damage, as long as the directory is there to heal in.
@@ -168,6 +189,7 @@ impl Directory {
         let directory = ends_a_healing.then(|| self.dir.prepare_sync()).transpose()?;
         let is_pinned = files.iter().any(|&file| self.is_anothers_open_log(file));
         files.iter().try_for_each(|&file| self.remove(file, is_pinned).map_err(about(file)))?;
+        files.iter().for_each(|&file| self.open_segments.close(file));
         self.former().forget(&files);
         if let Some(directory) = directory {
             self.former().remove_leftovers(&self.dir)?;

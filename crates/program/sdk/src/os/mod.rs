@@ -11,6 +11,7 @@ mod listeners;
 mod maker;
 mod needed;
 mod notice;
+mod open_segments;
 mod padding;
 mod port;
 mod port_owner;

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Sender, channel};
 use tallyguard_sdk::blocking::Volume;
 use tallyguard_sdk::enclave::Dir;
+use tallyguard_sdk::protocol::Hash;
 use tallyguard_sdk::testbed::MemoryMesh;
 use tallyguard_sdk::{
     BootFiles, Completion, Directory, Disk, DiskOp, DiskReply, FileKind, FileName, Fingerprint,
@@ -16,6 +17,10 @@ struct InterruptedDisk(Sender<(DiskOp, Completion)>);
 impl Disk for InterruptedDisk {
     fn submit(&self, op: DiskOp, done: Completion) {
         self.0.send((op, done)).unwrap();
+    }
+
+    fn read_block(&self, _: FileName, _: u32, _: u32, _: Hash) -> std::io::Result<Vec<u8>> {
+        unreachable!("the volume is too small to spill")
     }
 }
 

@@ -4,7 +4,7 @@
 use crate::rig::{Rig, VOLUME, content};
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use std::sync::mpsc;
-use tallyguard_layout::{Clear, GroupId, Inventory, Listed, LogChain, block, labelled};
+use tallyguard_layout::{Clear, Inventory, Listed, LogChain, block, labelled};
 use tallyguard_protocol::activation::{Activation, encode_answer};
 use tallyguard_protocol::envelope::{Envelope, Kind};
 use tallyguard_protocol::ids::{CellId, Digest, Hash};
@@ -178,16 +178,14 @@ fn a_log_sealed_with_the_true_key_cannot_skip_to_the_head() {
 
 /// A later release wrote this one, as far as this release can tell.
 #[test]
-fn a_volume_with_runs_segments_or_stores_is_refused_and_not_read_in_part() {
+fn a_volume_with_runs_or_segments_is_refused_and_not_read_in_part() {
     let (counter, hash) = (CLAIM_JUMP + 1, Hash([1; 32]));
     let log = FileName { counter, kind: FileKind::Log };
     let file = FileName { counter: 1, kind: FileKind::Segment { serial: 0 } };
     let segment = Inventory { files: vec![Listed { file, length: 1, hash }], mark: 0, group: None };
-    let group = Some(GroupId { signer_serial: 1, number: 1, hash });
     for (inventory, runs, boots) in [
         (Inventory::default(), &[0, 0, 0, 0][..], true),
         (Inventory::default(), &[9, 1, 0, 0, 0], false),
-        (Inventory { group, ..Inventory::default() }, &[0, 0, 0, 0], false),
         (segment, &[0, 0, 0, 0], false),
     ] {
         let mut rig = Rig::new(0);
@@ -201,7 +199,7 @@ fn a_volume_with_runs_segments_or_stores_is_refused_and_not_read_in_part() {
         let program = rig.launch(disk, Purpose::Serve);
         match rig.finish_boot(program) {
             Ok(booted) => assert!(boots && booted.keys == 1),
-            Err(why) => assert!(!boots && why.to_string().contains("segments or stores"), "{why}"),
+            Err(why) => assert!(!boots && why.to_string().contains("needs segments"), "{why}"),
         }
     }
 }

@@ -7,8 +7,10 @@ use std::sync::{Arc, Mutex};
 use tallyguard_layout::{Listed, counter_of};
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::VolumeState;
+use tallyguard_sdk::FileName;
 use tallyguard_sdk::blocking::Volume;
 use tallyguard_sdk::instance::Purpose;
+use tallyguard_sdk::protocol::Hash;
 use tallyguard_sdk::protocol::{Digest, VolumeId};
 use tallyguard_sdk::testbed::{Files, MemoryDisk, MemoryMesh};
 use tallyguard_sdk::{Completion, Disk, DiskOp, Ends, FileKind, News, Options};
@@ -194,7 +196,21 @@ impl Disk for Listener {
     }
 
     fn note(&self, news: News) {
+        // Whether these come depends on which thread is faster.
+        if let News::WritesWait(_) | News::MeshIsSilent(_) = news {
+            return;
+        }
         self.1.lock().unwrap().push(Told::News(news));
+    }
+
+    fn read_block(
+        &self,
+        file: FileName,
+        offset: u32,
+        length: u32,
+        hash: Hash,
+    ) -> std::io::Result<Vec<u8>> {
+        self.0.read_block(file, offset, length, hash)
     }
 }
 

@@ -6,6 +6,7 @@ mod clones;
 mod crashes;
 mod failed_syncs;
 mod forgery;
+mod groups;
 mod handles;
 mod handshakes;
 mod healing;

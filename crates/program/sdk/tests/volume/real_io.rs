@@ -13,6 +13,7 @@ use tallyguard_protocol::envelope::Envelope;
 use tallyguard_sdk::blocking::{self, Volume};
 use tallyguard_sdk::enclave::{Dir, Enclave};
 use tallyguard_sdk::protocol::Digest;
+use tallyguard_sdk::protocol::Hash;
 use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
 use tallyguard_sdk::{
     BootFiles, Code, Completion, Directory, Disk, DiskOp, DiskReply, Ends, FileKind, FileName,
@@ -516,6 +517,10 @@ impl WatchedDisk {
 impl Disk for WatchedDisk {
     fn submit(&self, op: DiskOp, done: Completion) {
         self.0.send((op, done)).unwrap();
+    }
+
+    fn read_block(&self, _: FileName, _: u32, _: u32, _: Hash) -> std::io::Result<Vec<u8>> {
+        unreachable!("the volume is too small to spill")
     }
 }
 

@@ -5,6 +5,8 @@ use crate::*;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use std::sync::atomic::{AtomicI64, Ordering};
+use tallyguard_sdk::FileName;
+use tallyguard_sdk::protocol::Hash;
 use tallyguard_sdk::{Completion, Disk, DiskOp, Ends};
 
 struct FailingDisk {
@@ -28,6 +30,16 @@ impl Disk for FailingDisk {
             }));
         }
         std::thread::spawn(|| done.finish(Err(std::io::Error::other("the power is off"))));
+    }
+
+    fn read_block(
+        &self,
+        file: FileName,
+        offset: u32,
+        length: u32,
+        hash: Hash,
+    ) -> std::io::Result<Vec<u8>> {
+        self.disk.read_block(file, offset, length, hash)
     }
 }
 

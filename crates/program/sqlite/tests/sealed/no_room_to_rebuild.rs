@@ -5,6 +5,8 @@ use crate::other_versions::{FOUND, is_unchanged, new_volume, with_wrong_index};
 use crate::*;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use tallyguard_sdk::FileName;
+use tallyguard_sdk::protocol::Hash;
 use tallyguard_sdk::{Completion, Disk, DiskOp};
 use tallyguard_sqlite::ValueRef;
 
@@ -49,15 +51,25 @@ impl BoundedDisk {
 impl Disk for BoundedDisk {
     fn submit(&self, op: DiskOp, done: Completion) {
         match &op {
-            DiskOp::Append { bytes, .. } if self.free_bytes() < Some(bytes.len() as u64) => {
+            DiskOp::Append { bytes, .. } if self.room() < bytes.len() as u64 => {
                 std::thread::spawn(|| done.finish(Err(std::io::ErrorKind::StorageFull.into())));
             }
             _ => self.files.submit(op, done),
         }
     }
 
-    fn free_bytes(&self) -> Option<u64> {
-        Some(self.size.load(SeqCst).saturating_sub(self.used()) as u64)
+    fn room(&self) -> u64 {
+        self.size.load(SeqCst).saturating_sub(self.used()) as u64
+    }
+
+    fn read_block(
+        &self,
+        file: FileName,
+        offset: u32,
+        length: u32,
+        hash: Hash,
+    ) -> std::io::Result<Vec<u8>> {
+        self.files.read_block(file, offset, length, hash)
     }
 }
 

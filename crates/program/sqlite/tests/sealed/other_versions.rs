@@ -4,6 +4,8 @@ use crate::backups::{assert_holds, through_plain};
 use crate::*;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
+use tallyguard_sdk::FileName;
+use tallyguard_sdk::protocol::Hash;
 use tallyguard_sdk::{Completion, Disk, DiskOp};
 use tallyguard_sqlite::ValueRef;
 
@@ -291,6 +293,16 @@ impl Disk for SmallDisk {
             return self.0.submit(op, done);
         }
         std::thread::spawn(|| done.finish(Err(std::io::Error::other("the power is off"))));
+    }
+
+    fn read_block(
+        &self,
+        file: FileName,
+        offset: u32,
+        length: u32,
+        hash: Hash,
+    ) -> std::io::Result<Vec<u8>> {
+        self.0.read_block(file, offset, length, hash)
     }
 }
 

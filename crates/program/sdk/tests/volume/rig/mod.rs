@@ -22,7 +22,7 @@ use tallyguard_protocol::record::{Command, Record, Sender, VolumeState};
 use tallyguard_protocol::testbed::Testbed;
 use tallyguard_sdk::instance::{Instance, Launch, Output, Purpose, Ticket};
 use tallyguard_sdk::testbed::{Files, MemoryCell};
-use tallyguard_sdk::{Booted, Code, DiskOp, DiskReply, DiskResult, Error, Lane, Options};
+use tallyguard_sdk::{Booted, Code, DiskOp, DiskReply, DiskResult, Error, GroupId, Lane, Options};
 
 pub const VOLUME: VolumeId = VolumeId([7; 16]);
 pub const OPTIONS: Options = Options { timeout: Duration::from_secs(60), checkpoint_after: 200 };
@@ -74,6 +74,8 @@ pub struct Rig {
     pub sealing_key: Secret,
     /// The cell that new launches pin.
     pub pinned: usize,
+    /// The stores that new launches name.
+    pub group: Option<GroupId>,
     /// The share of frames that is lost, and the share that is repeated.
     pub loss: f64,
     /// How long the random values of a `Life` are.
@@ -103,6 +105,7 @@ impl Rig {
             security_version: 1,
             sealing_key: Secret::from_bytes([1; 32]),
             pinned: 0,
+            group: None,
             loss: 0.0,
             value_bytes: 8..40,
             terse_replies: false,
@@ -139,6 +142,7 @@ impl Rig {
             cell: self.cells[self.pinned].charter.reference(),
             entropy: Secret::from_bytes(self.rng.random()),
             purpose,
+            group: self.group,
         };
         let owner = OwnerId(self.rng.random());
         self.programs.push(Program {

@@ -1,0 +1,51 @@
+//! The segments that are open for reading. A volume can have more than a process has descriptors.
+
+use crate::FileName;
+use crate::disk::lacks_a_descriptor;
+use std::collections::HashMap;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::{Arc, RwLock, RwLockWriteGuard};
+use tallyguard_enclave::Dir;
+
+/// A quarter of the usual limit. To open a file again costs about as much as to check one block.
+const MOST_OPEN: usize = 256;
+
+#[derive(Default)]
+pub(super) struct OpenSegments(RwLock<HashMap<FileName, Arc<File>>>);
+
+impl OpenSegments {
+    pub fn read(&self, dir: &Dir, name: FileName, offset: u32, length: u32) -> io::Result<Vec<u8>> {
+        let open = self.0.read().expect("no disk operation panics").get(&name).cloned();
+        let file = open.map_or_else(|| self.open(dir, name), Ok)?;
+        let mut bytes = vec![0; length as usize];
+        file.read_exact_at(&mut bytes, offset.into()).map(|()| bytes)
+    }
+
+    /// The next read goes by the name again.
+    pub fn close(&self, name: FileName) {
+        // Closing a removed file frees its room, which must hold up no read.
+        let _closed_outside_the_lock = self.files().remove(&name);
+    }
+
+    /// It opens under the lock, so that no file which has just been removed stays open.
+    fn open(&self, dir: &Dir, name: FileName) -> io::Result<Arc<File>> {
+        let mut files = self.files();
+        if let Some(&any) = files.keys().next().filter(|_| files.len() >= MOST_OPEN) {
+            files.remove(&any);
+        }
+        let file = match dir.open(&name.to_string()) {
+            Err(error) if lacks_a_descriptor(&error) => {
+                files.clear();
+                dir.open(&name.to_string())
+            }
+            opened => opened,
+        };
+        Ok(files.entry(name).insert_entry(Arc::new(file?)).get().clone())
+    }
+
+    fn files(&self) -> RwLockWriteGuard<'_, HashMap<FileName, Arc<File>>> {
+        self.0.write().expect("no disk operation panics")
+    }
+}

@@ -1,0 +1,69 @@
+//! What the core does for a volume with copies: it keeps the group, and tells its disk of waits.
+
+use crate::rig::{Event, Rig, content};
+use tallyguard_sdk::instance::Purpose;
+use tallyguard_sdk::protocol::Hash;
+use tallyguard_sdk::{Code, GroupId, Lane, News};
+
+fn group(signer_serial: u32, number: u32, hash: u8) -> Option<GroupId> {
+    Some(GroupId { signer_serial, number, hash: Hash([hash; 32]) })
+}
+
+#[test]
+fn only_the_heads_group_or_a_later_one_may_take_the_volume() {
+    let mut rig = Rig::new(0);
+    rig.group = group(2, 5, 5);
+    let owner = rig.boot(0).unwrap();
+    rig.put(owner, "a", "1").unwrap();
+    for refused in [None, group(1, 9, 5), group(2, 4, 5), group(2, 5, 9)] {
+        rig.group = refused;
+        assert_eq!(rig.boot(0), Err(Code::BadRequest));
+        rig.put(owner, "a", "1").expect("it was not fenced");
+        let verifier = rig.launch(0, Purpose::Verify);
+        rig.finish_boot(verifier).unwrap();
+    }
+    for later in [group(2, 5, 5), group(2, 6, 0), group(3, 0, 0)] {
+        rig.group = later;
+        let successor = rig.boot(0).unwrap();
+        assert_eq!(rig.content(successor), Ok(content(&[("a", "1")])));
+        rig.put(successor, "a", "1").unwrap();
+    }
+    rig.group = group(2, 6, 0);
+    assert_eq!(rig.boot(0), Err(Code::BadRequest));
+}
+
+fn news(rig: &mut Rig, program: usize) -> Vec<News> {
+    std::iter::from_fn(|| rig.instance(program).next_news()).collect()
+}
+
+#[test]
+fn a_disk_hears_of_a_second_of_silence_and_of_its_end() {
+    let mut rig = Rig::new(0);
+    let owner = rig.boot(0).unwrap();
+    news(&mut rig, owner);
+    let (_, ticket) = rig.start_read(owner);
+    (0..9).for_each(|_| rig.instance(owner).tick());
+    assert_eq!(news(&mut rig, owner), []);
+    rig.instance(owner).tick();
+    assert_eq!(news(&mut rig, owner), [News::MeshIsSilent(true)]);
+    rig.wait(owner, ticket).unwrap();
+    assert_eq!(news(&mut rig, owner), [News::MeshIsSilent(false)]);
+}
+
+#[test]
+fn a_disk_hears_when_writes_wait_for_a_checkpoint() {
+    let mut rig = Rig::new(0);
+    let owner = rig.boot(0).unwrap();
+    let in_the_background = |event: &Event| matches!(event, Event::Write(Lane::Background, _));
+    let waiting = loop {
+        let ticket = rig.start_put(owner, "key", "value");
+        while rig.step_where(|event| !in_the_background(event)) {}
+        let waits = news(&mut rig, owner).contains(&News::WritesWait(true));
+        assert_eq!(waits, rig.instance(owner).outcome(&ticket).is_none());
+        if waits {
+            break ticket;
+        }
+    };
+    rig.wait(owner, waiting).unwrap();
+    assert!(news(&mut rig, owner).contains(&News::WritesWait(false)));
+}
