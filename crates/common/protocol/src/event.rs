@@ -83,7 +83,9 @@ impl Event {
     pub fn answered(request: &Request, answer: &Answer) -> Option<Self> {
         let (sender, refused) = (&request.caller.sender, EventKind::Refused);
         let kind = match (answer, request.command) {
-            (_, Command::Alarm(_)) => return None,
+            (_, Command::Alarm(_)) | (Answer::VolumeState(_), Command::HeadForStore) => {
+                return None;
+            }
             (Answer::CellFull, _) => refused(Reason::CellFull),
             (Answer::VersionTooLow { .. }, _) => refused(Reason::VersionTooLow),
             // The program ends with the same `error` for both.

@@ -5,6 +5,7 @@
 
 use crate::ids::{Lineage, Mac, MachineTag, OwnerId, ProgramId, VolumeId, prefix};
 use crate::keys::{CellSecret, Secret};
+use crate::manifest::STORE_PROGRAM;
 use crate::record::{Command, Sender, VolumeState};
 use crate::signed::Untrusted;
 use crate::token::AttestedLaunch;
@@ -15,6 +16,7 @@ use std::ops::Deref;
 /// No request or reply is longer.
 pub const MAX_FRAME: usize = 192;
 const MAC_LEN: usize = size_of::<Mac>();
+const UNFILLED: VolumeId = VolumeId([0; 16]);
 
 /// What a session is bound to. All of it was attested in the handshake.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -41,6 +43,18 @@ impl Caller {
             program: ProgramId::new(&manifest.program()?.name),
             signer_serial: program.signer_serial,
         })
+    }
+
+    /// The caller that a store is to any cell. Each of its requests fills in a volume.
+    pub(crate) fn of_store(store: &AttestedLaunch) -> Self {
+        let (owner, security_version) = (store.key.owner_id(), store.manifest.security_version);
+        Self {
+            volume: UNFILLED,
+            sender: Sender { owner, security_version, native: false },
+            machine: MachineTag::new(store.machine),
+            program: ProgramId::new(STORE_PROGRAM),
+            signer_serial: store.signer_serial,
+        }
     }
 }
 
@@ -132,6 +146,12 @@ impl Session {
         seal(&self.request_key, &Request { caller: self.caller, serial, command }, out)
     }
 
+    /// The same in a store's session.
+    pub fn seal_head_for_store(&self, serial: u64, volume: VolumeId, out: &mut Vec<u8>) -> Mac {
+        let caller = Caller { volume, ..self.caller };
+        seal(&self.request_key, &Request { caller, serial, command: Command::HeadForStore }, out)
+    }
+
     pub fn open_reply(&self, frame: &[u8]) -> Result<Reply, BadFrame> {
         let (body, mac) = split(frame)?;
         check(&self.reply_key, body, mac)?;
@@ -172,14 +192,22 @@ impl SessionRoot {
         }
     }
 
+    /// The session of a store whose token has been verified. Its keys have a root of their own, so
+    /// they serve for no other command, and no program's keys serve for this one.
+    pub fn store_session(&self, caller: Caller) -> Session {
+        Self(self.0.derive("tallyguard stores' sessions", &[]))
+            .session(Caller { volume: UNFILLED, ..caller })
+    }
+
     pub fn open_request(&self, frame: &[u8]) -> Result<(AuthenticatedRequest, ReplyTo), BadFrame> {
         let (body, mac) = split(frame)?;
         let request: Request = wire::FRAME.decode(body)?;
-        // A program could name any key in it.
-        if matches!(request.command, Command::Create { .. }) {
-            return Err(Malformed::Encoding.into());
-        }
-        let Session { request_key, reply_key, .. } = self.session(request.caller);
+        let Session { request_key, reply_key, .. } = match request.command {
+            // A program could name any key in it.
+            Command::Create { .. } => return Err(Malformed::Encoding.into()),
+            Command::HeadForStore => self.store_session(request.caller),
+            _ => self.session(request.caller),
+        };
         check(&request_key, body, mac)?;
         let reply_to = ReplyTo { key: reply_key, serial: request.serial, request: mac };
         Ok((AuthenticatedRequest(request), reply_to))

@@ -13,8 +13,7 @@ use crate::frame::{Caller, Session, SessionRoot};
 use crate::ids::{CellId, Lineage, MachineTag, ProgramId, PublicKey};
 use crate::keys::{CellSecret, LaunchPublic};
 use crate::keys::{Secret, SigningKey};
-use crate::manifest::Manifest;
-use crate::manifest::SignedManifest;
+use crate::manifest::{Manifest, Role, SignedManifest};
 use crate::naming::Tag;
 use crate::order::BENCHMARK_PROGRAM;
 use crate::signed::{Signed, Statement, Untrusted};
@@ -181,6 +180,11 @@ impl Initiator {
         })
     }
 
+    /// For a store, which follows the activations that a volume's own program would.
+    pub(crate) fn following_keys_from(self, signer_serial: u32) -> Self {
+        Self { signer_serial, ..self }
+    }
+
     /// The message to send. It may be resent, to any node.
     pub fn hello(&self) -> &[u8] {
         if self.held.is_some() { activation::QUERY } else { &self.hello }
@@ -310,10 +314,16 @@ impl Responder {
         let mut noise = noise(&self.key).build_responder().expect("the pattern has its keys");
         let token: Token = read(&mut noise, hello)?;
         let authority = &self.introduction.token.unverified().manifest.origin.authority;
-        let mut caller = token
-            .verify(authority)
-            .and_then(|program| program.holds(noise.get_remote_static()))
-            .and_then(|program| Caller::new(&program, self.introduction.certificate.lineage));
+        let launch = token.verify(authority).and_then(|it| it.holds(noise.get_remote_static()));
+        if let Ok(store) = &launch
+            && store.manifest.role == Role::Store
+        {
+            let caller = Caller::of_store(store);
+            let session: Result<_, String> = Ok(self.sessions.store_session(caller));
+            return Ok((write(&mut noise, &(&self.introduction, session))?, Ok(caller)));
+        }
+        let lineage = self.introduction.certificate.lineage;
+        let mut caller = launch.and_then(|program| Caller::new(&program, lineage));
         if let Ok(caller) = &mut caller {
             caller.sender.native &= match needs_an_entry(token.unverified().manifest) {
                 true => self.state_bars(caller),
@@ -336,7 +346,7 @@ impl Responder {
         let token = token_in(hello)?;
         let manifest = &token.unverified().manifest;
         let is_born_here = manifest.origin.lineage() == self.introduction.certificate.lineage;
-        (is_born_here && !needs_an_entry(manifest))
+        (is_born_here && manifest.program().is_ok() && !needs_an_entry(manifest))
             .then(|| Creation { caller, key: token.signing_key() })
     }
 }

@@ -26,6 +26,7 @@ pub mod founding;
 pub mod frame;
 pub mod group;
 pub mod handshake;
+pub mod head_reader;
 pub mod ids;
 pub mod keys;
 pub mod leavers;

@@ -97,6 +97,8 @@ pub enum Command {
     Create {
         key: PublicKey,
     },
+    /// Like [`Self::Head`], from a store. It is all that a store's session can ask, of any volume.
+    HeadForStore,
 }
 
 /// What only a program can see: why its disk could not show the head, or that it was fenced.
@@ -132,7 +134,7 @@ impl AlarmReason {
 impl Command {
     /// Whether it asks for more than an answer.
     pub fn may_change_record(&self) -> bool {
-        !matches!(self, Self::Head | Self::Alarm(_))
+        !matches!(self, Self::Head | Self::HeadForStore | Self::Alarm(_))
     }
 }
 

@@ -17,6 +17,9 @@ pub struct StoreSettings {
     #[serde(default)]
     pub metrics: Option<SocketAddr>,
     pub stores: StoreAddresses,
+    /// The bytes that volumes' quotas are reserved from. By default, the filesystem's size.
+    #[serde(default)]
+    pub capacity: Option<u64>,
 }
 
 /// Where each machine's store listens. As text it is `KEY=ADDRESS,KEY=ADDRESS`.

@@ -63,7 +63,9 @@ impl Asked {
             Command::Fence { epoch } => {
                 may_take_over && epoch == record.epoch && record.owner.is_some()
             }
-            Command::Head | Command::Alarm(_) | Command::Create { .. } => false,
+            Command::Head | Command::HeadForStore | Command::Alarm(_) | Command::Create { .. } => {
+                false
+            }
         };
         if is_ignored { Err("a refusal of what could still succeed".into()) } else { Ok(()) }
     }

@@ -116,6 +116,7 @@ impl Metrics {
             (Answer::MachineRevoked, _) => &self.revoked,
             (Answer::CellFull, _) => &self.cell_full,
             (Answer::NotEntered, _) => &self.unknown_volume,
+            (Answer::VolumeState(_), Command::HeadForStore) => &self.reads,
             (Answer::VolumeState(VolumeState::Moved { .. }), _) => &self.moved,
             (Answer::VolumeState(VolumeState::Destroyed), Command::Destroy) => &self.destroys,
             (Answer::VolumeState(VolumeState::Destroyed), _) => &self.destroyed,

@@ -22,7 +22,7 @@ use peer::Standpoint;
 use snow::{HandshakeState, TransportState};
 use std::collections::VecDeque;
 
-pub const MAX_LINK_MESSAGE: usize = 16 << 20;
+pub const MAX_LINK_MESSAGE: usize = 2 << 20;
 /// Anyone can be a visitor, so a store keeps little for one.
 pub const MAX_VISITORS_MESSAGE: usize = 64 << 10;
 

@@ -3,6 +3,7 @@
 mod founding;
 mod frames;
 mod handshake;
+mod head_reader;
 mod limits;
 mod meshes;
 mod operator_records;

@@ -1,0 +1,276 @@
+//! How a store reads its volumes' heads, through its host's agent. It does no I/O.
+//!
+//! A store has one session with each cell, whose keys authenticate only
+//! [`Command::HeadForStore`](crate::record::Command::HeadForStore). For each volume it believes the
+//! cell that the volume's own program would: the one that the manifest pins, the successors that the
+//! operator has activated, and the cells that those say the volume has moved to.
+
+mod cell_session;
+mod trail;
+
+use crate::copied_volume::CopiedVolume;
+use crate::dating::MessageDate;
+use crate::envelope::{Envelope, Kind};
+use crate::ids::{VolumeId, prefix};
+use crate::keys::Secret;
+use crate::record::Record;
+use crate::token::Credentials;
+use crate::wire;
+use cell_session::{BelievedCell, CellSession, RetryPace};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+use trail::{TrailNews, VolumeTrail};
+
+/// A cell is sent no more requests than this ahead of its answers, unless those are late.
+const WINDOW: usize = 32;
+const LATE_AFTER: Duration = Duration::from_millis(200);
+/// A later answer than this is ignored.
+const GIVEN_UP_AFTER: Duration = Duration::from_secs(10);
+
+/// What was true of a volume at some moment after the ask with this ticket, and so after all earlier ones.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct HeadReading {
+    pub volume: VolumeId,
+    pub ticket: u64,
+    pub head: ReadHead,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ReadHead {
+    Live(Record),
+    /// The cell that it is born in has no record. A recovery may have lost one, so this frees nothing.
+    Unborn,
+    Destroyed,
+    Refused(StoreRefusal),
+}
+
+/// Why a cell tells this store nothing.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum StoreRefusal {
+    #[error("the operator has revoked this machine")]
+    MachineRevoked,
+    #[error("the key that signed this store's manifest is retired; sign it anew")]
+    SignerRetired,
+    #[error("this store's security version is retired; launch version {floor} or later")]
+    VersionTooLow { floor: u32 },
+}
+
+struct OpenRead {
+    /// The latest ask.
+    ticket: u64,
+    pace: RetryPace,
+}
+
+struct SentRead {
+    volume: VolumeId,
+    ticket: u64,
+    cell: BelievedCell,
+    at: Duration,
+}
+
+#[derive(Default)]
+struct CellQueue {
+    session: CellSession,
+    /// All its hellos have one tag, so that a slow welcome still finds its handshake.
+    hello_tag: Option<u64>,
+    due: VecDeque<VolumeId>,
+    /// The same volumes, for looking one up.
+    queued: BTreeSet<VolumeId>,
+    /// The serials that count against the [`WINDOW`].
+    in_window: Vec<u64>,
+}
+
+pub struct HeadReader {
+    store: Arc<Credentials>,
+    trails: BTreeMap<VolumeId, VolumeTrail>,
+    open: BTreeMap<VolumeId, OpenRead>,
+    cells: BTreeMap<BelievedCell, CellQueue>,
+    /// By serial, and so by age.
+    sent: BTreeMap<u64, SentRead>,
+    /// Serials never repeat, so each is its request's nonce. Hellos take their tags from them too.
+    last_serial: u64,
+    date: MessageDate,
+    output: Vec<u8>,
+    readings: VecDeque<HeadReading>,
+}
+
+impl HeadReader {
+    pub fn new(store: Arc<Credentials>, entropy: &Secret) -> Self {
+        let drawn = entropy.derive("tallyguard store's first serial", &[]);
+        Self {
+            store,
+            trails: BTreeMap::new(),
+            open: BTreeMap::new(),
+            cells: BTreeMap::new(),
+            sent: BTreeMap::new(),
+            last_serial: u64::from(u32::from_le_bytes(prefix(drawn.expose()))),
+            date: MessageDate::default(),
+            output: Vec::new(),
+            readings: VecDeque::new(),
+        }
+    }
+
+    /// Dates what it sends from now on, so that replays cannot use up this machine's ration at a node.
+    pub fn note_date(&mut self, date: MessageDate) {
+        self.date = date;
+    }
+
+    /// Reads the head, and tries until it has. A volume's tickets must rise.
+    pub fn ask(&mut self, volume: &CopiedVolume, ticket: u64, now: Duration) {
+        let trail = self.trails.entry(volume.id()).or_insert_with(|| VolumeTrail::new(volume));
+        trail.take_manifest(volume);
+        self.open.insert(volume.id(), OpenRead { ticket, pace: RetryPace::default() });
+        self.ask_current_cell(volume.id(), now);
+        self.send(now);
+    }
+
+    pub fn forget(&mut self, volume: VolumeId) {
+        self.trails.remove(&volume);
+        self.open.remove(&volume);
+    }
+
+    /// Whether it needs ticks.
+    pub fn is_waiting(&self) -> bool {
+        !self.open.is_empty()
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        for (&volume, read) in &mut self.open {
+            if read.pace.take_turn(now) {
+                let trail = &self.trails[&volume];
+                for cell in std::iter::once(trail.current).chain(trail.former) {
+                    self.cells.entry(cell).or_default().push(volume);
+                }
+            }
+        }
+        self.send(now);
+    }
+
+    /// What was sent may be lost, so the next tick sends it again.
+    pub fn link_lost(&mut self) {
+        self.output.clear();
+        self.open.values_mut().for_each(|read| read.pace = RetryPace::default());
+        for queue in self.cells.values_mut() {
+            queue.in_window.clear();
+            queue.session.hurry();
+        }
+    }
+
+    /// Whole envelopes, for the agent.
+    pub fn take_output(&mut self) -> Vec<u8> {
+        std::mem::take(&mut self.output)
+    }
+
+    pub fn next_reading(&mut self) -> Option<HeadReading> {
+        self.readings.pop_front()
+    }
+
+    /// Takes an envelope from the agent. One that is forged, repeated or late does no harm.
+    pub fn receive(&mut self, envelope: Envelope, now: Duration) {
+        match envelope.kind {
+            Kind::Reply => self.take_reply(envelope, now),
+            Kind::Welcome => self.take_welcome(envelope),
+            Kind::RoutingHint => {
+                let Ok(hint) = wire::ENVELOPE.decode(envelope.body) else { return };
+                let cells = self.cells.iter_mut().filter(|(it, _)| it.route == envelope.route);
+                cells.for_each(|(_, queue)| queue.session.take_hint(hint));
+            }
+            _ => return,
+        }
+        self.send(now);
+    }
+
+    fn ask_current_cell(&mut self, volume: VolumeId, now: Duration) {
+        let Some(read) = self.open.get_mut(&volume) else { return };
+        read.pace = RetryPace::default();
+        read.pace.take_turn(now);
+        self.cells.entry(self.trails[&volume].current).or_default().push(volume);
+    }
+
+    fn take_welcome(&mut self, welcome: Envelope) {
+        let is_awaited = |(_, queue): &(_, &mut CellQueue)| queue.hello_tag == Some(welcome.tag);
+        let Some((&cell, queue)) = self.cells.iter_mut().find(is_awaited) else { return };
+        if queue.session.take_welcome(welcome, &mut self.output) {
+            queue.in_window.clear();
+            let waits = |volume: &&VolumeId| self.trails[*volume].current == cell;
+            self.open.keys().filter(waits).for_each(|&volume| queue.push(volume));
+        }
+    }
+
+    fn take_reply(&mut self, envelope: Envelope, now: Duration) {
+        let serial = envelope.tag;
+        let Some(&SentRead { volume, ticket, cell, .. }) = self.sent.get(&serial) else { return };
+        let queue = self.cells.entry(cell).or_default();
+        let Some(welcomed) = &queue.session.welcomed else { return };
+        let lineage = welcomed.lineage;
+        let reply = welcomed.session.open_reply(envelope.body).ok();
+        let Some(reply) = reply.filter(|reply| reply.serial == serial) else {
+            return Envelope::complaint(serial).write(&mut self.output);
+        };
+        self.sent.remove(&serial);
+        queue.in_window.retain(|&it| it != serial);
+        queue.session.note_reply();
+
+        let Some(read) = self.open.get(&volume) else { return };
+        let trail = self.trails.get_mut(&volume).expect("an open read has a trail");
+        match trail.take_answer(cell, lineage, reply.answer) {
+            TrailNews::Found(head) => {
+                if read.ticket == ticket {
+                    self.open.remove(&volume);
+                }
+                // Each ask is answered once.
+                self.sent.retain(|_, it| it.volume != volume || it.ticket > ticket);
+                self.readings.push_back(HeadReading { volume, ticket, head });
+            }
+            TrailNews::Moved => self.ask_current_cell(volume, now),
+            TrailNews::InTransit => {}
+        }
+    }
+
+    fn send(&mut self, now: Duration) {
+        while let Some(oldest) = self.sent.first_entry()
+            && oldest.get().at + GIVEN_UP_AFTER <= now
+        {
+            oldest.remove();
+        }
+        let Self { store, open, cells, sent, last_serial, date, output, .. } = self;
+        let mut next_serial = || {
+            *last_serial = date.put_in_serial(*last_serial + 1);
+            *last_serial
+        };
+        for (&cell, CellQueue { session, hello_tag, due, queued, in_window }) in cells {
+            while due.pop_front_if(|it| !open.contains_key(it) && queued.remove(it)).is_some() {}
+            if due.is_empty() {
+                continue;
+            }
+            if let Some(body) = session.hello(store, cell, *date, now) {
+                let tag = *hello_tag.get_or_insert_with(&mut next_serial);
+                Envelope { kind: Kind::Hello, route: cell.route, tag, body }.write(output);
+            }
+            in_window.retain(|it| sent.get(it).is_some_and(|read| now < read.at + LATE_AFTER));
+            while in_window.len() < WINDOW
+                && let Some(welcomed) = &session.welcomed
+                && let Some(volume) = due.pop_front()
+            {
+                queued.remove(&volume);
+                let Some(&OpenRead { ticket, .. }) = open.get(&volume) else { continue };
+                let serial = next_serial();
+                Envelope::write_with(Kind::Request, cell.route, serial, output, |out| {
+                    welcomed.session.seal_head_for_store(serial, volume, out);
+                });
+                sent.insert(serial, SentRead { volume, ticket, cell, at: now });
+                in_window.push(serial);
+                session.note_request(now);
+            }
+        }
+    }
+}
+
+impl CellQueue {
+    fn push(&mut self, volume: VolumeId) {
+        if self.queued.insert(volume) {
+            self.due.push_back(volume);
+        }
+    }
+}

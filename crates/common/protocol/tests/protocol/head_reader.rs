@@ -1,0 +1,254 @@
+//! A store reads heads from cells that exist only on paper.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tallyguard_protocol::activation::{self, Activation, SignedActivation};
+use tallyguard_protocol::cell::{CellCertificate, CellRef};
+use tallyguard_protocol::copied_volume::CopiedVolume;
+use tallyguard_protocol::envelope::{Envelope, Kind};
+use tallyguard_protocol::event::Event;
+use tallyguard_protocol::frame::{Answer, BadFrame, SessionRoot};
+use tallyguard_protocol::handshake::{Initiator, Responder};
+use tallyguard_protocol::head_reader::{HeadReader, ReadHead, StoreRefusal};
+use tallyguard_protocol::ids::VolumeId;
+use tallyguard_protocol::keys::CellSecret;
+use tallyguard_protocol::record::{Command, Record, VolumeState};
+use tallyguard_protocol::testbed::{PaperCell, Testbed};
+
+const TICK: Duration = Duration::from_millis(50);
+
+struct Cell {
+    reference: CellRef,
+    responder: Responder,
+    sessions: SessionRoot,
+    activation: Option<SignedActivation>,
+    answers: BTreeMap<VolumeId, Answer>,
+}
+
+impl Cell {
+    fn new(paper: &PaperCell) -> Self {
+        Self::of(paper, paper.charter.certificate.unverified().clone(), &paper.secret)
+    }
+
+    fn of(paper: &PaperCell, certificate: CellCertificate, secret: &CellSecret) -> Self {
+        Self {
+            reference: certificate.reference(),
+            responder: Responder::new(&paper.nodes[0], certificate, secret),
+            sessions: SessionRoot::new(secret),
+            activation: None,
+            answers: BTreeMap::new(),
+        }
+    }
+
+    fn answer(&self, Envelope { kind, body, .. }: Envelope) -> Option<(Kind, Vec<u8>)> {
+        match kind {
+            Kind::Hello if body == activation::QUERY => {
+                Some((Kind::Welcome, activation::encode_answer(self.activation.as_ref())))
+            }
+            Kind::Hello => {
+                let (welcome, caller) = self.responder.answer(body).unwrap();
+                assert!(self.responder.creation(body, caller.unwrap()).is_none());
+                Some((Kind::Welcome, welcome))
+            }
+            Kind::Request => {
+                let (request, reply_to) = self.sessions.open_request(body).ok()?;
+                let unknown = Answer::VolumeState(VolumeState::Unknown);
+                let answer = *self.answers.get(&request.caller.volume).unwrap_or(&unknown);
+                let is_refusal = !matches!(answer, Answer::VolumeState(_));
+                assert_eq!(Event::answered(&request, &answer).is_some(), is_refusal);
+                let mut reply = Vec::new();
+                reply_to.seal(answer, &mut reply);
+                Some((Kind::Reply, reply))
+            }
+            _ => None,
+        }
+    }
+}
+
+struct Scene {
+    bed: Testbed,
+    paper: PaperCell,
+    cells: Vec<Cell>,
+    volume: CopiedVolume,
+    reader: HeadReader,
+    now: Duration,
+}
+
+fn live(counter: u64, moves: u32) -> Record {
+    Record { counter, moves, security_version: 9, ..Record::UNBORN }
+}
+
+impl Scene {
+    fn new() -> Self {
+        let bed = Testbed::with_nonce(1, 1);
+        let paper = bed.paper_cell();
+        let reader = HeadReader::new(bed.launch_store(&paper.charter, 0).into(), &bed.secret());
+        let (cells, volume) = (vec![Cell::new(&paper)], volume(&bed, &paper, "volume"));
+        Self { bed, paper, cells, volume, reader, now: Duration::ZERO }
+    }
+
+    fn put(&mut self, cell: usize, state: VolumeState) {
+        self.cells[cell].answers.insert(self.volume.id(), Answer::VolumeState(state));
+    }
+
+    /// The cells' answers to all that the reader has sent.
+    fn answers(&mut self) -> Vec<u8> {
+        let (output, mut answers) = (self.reader.take_output(), Vec::new());
+        let mut unread = &output[..];
+        while let Some(envelope) = Envelope::read(&mut unread).unwrap() {
+            let cell = self.cells.iter().find(|cell| cell.reference.route == envelope.route);
+            if let Some((kind, body)) = cell.and_then(|cell| cell.answer(envelope)) {
+                Envelope { kind, body: &body, ..envelope }.write(&mut answers);
+            }
+        }
+        answers
+    }
+
+    fn deliver(&mut self, mut answers: &[u8]) {
+        while let Some(envelope) = Envelope::read(&mut answers).unwrap() {
+            self.reader.receive(envelope, self.now);
+        }
+    }
+
+    /// The next reading, if one comes within a minute.
+    fn wait(&mut self) -> Option<ReadHead> {
+        for _ in 0..1200 {
+            let answers = self.answers();
+            self.deliver(&answers);
+            if let Some(reading) = self.reader.next_reading() {
+                return Some(reading.head);
+            }
+            self.now += TICK;
+            self.reader.tick(self.now);
+        }
+        None
+    }
+
+    fn ask(&mut self) {
+        self.now += TICK;
+        self.reader.ask(&self.volume, self.now.as_millis() as u64, self.now);
+    }
+
+    fn read(&mut self) -> Option<ReadHead> {
+        self.ask();
+        self.wait()
+    }
+}
+
+fn volume(bed: &Testbed, paper: &PaperCell, name: &str) -> CopiedVolume {
+    let launch = bed.launch_with_copies(&paper.charter, 0, name, &bed.group(1, &[0, 1, 2]));
+    CopiedVolume::of_launch(&launch).unwrap()
+}
+
+#[test]
+fn a_store_reads_each_state_and_each_refusal() {
+    let mut scene = Scene::new();
+    assert_eq!(scene.read(), Some(ReadHead::Unborn));
+    scene.put(0, VolumeState::Live(live(7, 0)));
+    assert_eq!(scene.read(), Some(ReadHead::Live(live(7, 0))));
+    scene.put(0, VolumeState::Destroyed);
+    assert_eq!(scene.read(), Some(ReadHead::Destroyed));
+    scene.cells[0].answers.insert(scene.volume.id(), Answer::MachineRevoked);
+    assert_eq!(scene.read(), Some(ReadHead::Refused(StoreRefusal::MachineRevoked)));
+    assert!(!scene.reader.is_waiting());
+}
+
+#[test]
+fn one_session_reads_many_volumes() {
+    let mut scene = Scene::new();
+    for number in 0..100 {
+        scene.reader.ask(&volume(&scene.bed, &scene.paper, &number.to_string()), 1, scene.now);
+    }
+    assert_eq!(std::iter::from_fn(|| scene.wait()).count(), 100);
+}
+
+#[test]
+fn an_earlier_answer_never_passes_for_a_later_ask() {
+    let mut scene = Scene::new();
+    scene.put(0, VolumeState::Live(live(1, 0)));
+    scene.read().unwrap();
+    scene.reader.ask(&scene.volume, 1000, scene.now);
+    let withheld = scene.answers();
+    scene.put(0, VolumeState::Live(live(2, 0)));
+    scene.reader.ask(&scene.volume, 1001, scene.now);
+
+    let (mut asked, old) = (&scene.reader.take_output()[..], &mut &withheld[..]);
+    let tag = Envelope::read(&mut asked).unwrap().unwrap().tag;
+    scene.reader.receive(Envelope { tag, ..Envelope::read(old).unwrap().unwrap() }, scene.now);
+    assert_eq!(scene.reader.next_reading(), None);
+    scene.deliver(&withheld);
+    assert_eq!(scene.reader.next_reading().unwrap().ticket, 1000);
+    assert_eq!(scene.wait(), Some(ReadHead::Live(live(2, 0))));
+}
+
+#[test]
+fn it_follows_a_move_there_and_back_and_takes_no_gap_for_a_new_volume() {
+    let mut scene = Scene::new();
+    scene.cells.push(Cell::new(&scene.bed.paper_cell()));
+    let [first, second] = [0, 1].map(|at| scene.cells[at].reference);
+    scene.put(0, VolumeState::Moved { to: second, moves: 1 });
+    assert_eq!(scene.read(), None);
+    scene.put(1, VolumeState::Live(live(5, 1)));
+    assert_eq!(scene.wait(), Some(ReadHead::Live(live(5, 1))));
+
+    scene.put(1, VolumeState::Moved { to: first, moves: 2 });
+    assert_eq!(scene.read(), None);
+    // As a recovery of the first cell would leave it, had that lost writes.
+    for forgotten in [VolumeState::Unknown, VolumeState::Live(live(3, 0))] {
+        scene.put(0, forgotten);
+        assert_eq!(scene.wait(), None);
+    }
+    scene.put(0, VolumeState::Live(live(6, 2)));
+    assert_eq!(scene.wait(), Some(ReadHead::Live(live(6, 2))));
+}
+
+#[test]
+fn it_finds_a_volume_that_came_back_from_a_cell_which_has_stopped() {
+    let mut scene = Scene::new();
+    let to = scene.bed.paper_cell().charter.reference();
+    scene.put(0, VolumeState::Moved { to, moves: 1 });
+    assert_eq!(scene.read(), None);
+    scene.put(0, VolumeState::Live(live(6, 2)));
+    assert_eq!(scene.wait(), Some(ReadHead::Live(live(6, 2))));
+}
+
+#[test]
+fn it_follows_a_recovery_only_once_that_is_activated() {
+    let mut scene = Scene::new();
+    assert_eq!(scene.read(), Some(ReadHead::Unborn));
+    let (secret, pinned) = (CellSecret::new(scene.bed.secret()), scene.cells[0].reference.id);
+    let first = scene.paper.charter.certificate.unverified().clone();
+    let certificate = CellCertificate { generation: 1, key: secret.signing().public(), ..first };
+    scene.cells[0] = Cell::of(&scene.paper, certificate, &secret);
+    scene.put(0, VolumeState::Live(live(8, 0)));
+    assert_eq!(scene.read(), None);
+
+    let (cell, predecessors) = (scene.cells[0].reference.id, vec![pinned]);
+    let activation = Activation { cell, generation: 1, predecessors, manifests_follow: true };
+    scene.cells[0].activation = Some(scene.bed.signer(0).sign(activation.clone()));
+    assert_eq!(scene.wait(), None, "an older key than the volume's manifest has activated it");
+    scene.cells[0].activation = Some(scene.bed.signer.sign(activation));
+    assert_eq!(scene.wait(), Some(ReadHead::Live(live(8, 0))));
+
+    scene.cells[0] = Cell::new(&scene.paper);
+    assert_eq!(scene.read(), None, "a node that has outlived its identity led the store back");
+}
+
+#[test]
+fn a_stores_keys_only_read_and_a_programs_keys_read_no_other_volume() {
+    let scene = Scene::new();
+    let (cell, charter) = (&scene.cells[0], &scene.paper.charter);
+    let [store, program] =
+        [scene.bed.launch_store(charter, 0), scene.bed.launch_program(charter, "a")].map(
+            |launch| {
+                let mut initiator = Initiator::new(&launch, cell.reference).unwrap();
+                initiator.finish(&cell.responder.answer(initiator.hello()).unwrap().0).unwrap()
+            },
+        );
+    let mut frames = [Vec::new(), Vec::new()];
+    store.seal_request(1, Command::Fence { epoch: 0 }, &mut frames[0]);
+    program.seal_head_for_store(1, scene.volume.id(), &mut frames[1]);
+    for frame in frames {
+        assert_eq!(cell.sessions.open_request(&frame).err(), Some(BadFrame::Forged));
+    }
+}
