@@ -177,6 +177,11 @@ impl Local {
     }
 }
 
+/// The seat that starts a successor. It has the best log, so chance decides which one it is.
+fn starting_seat(Charter { body, .. }: &Charter) -> usize {
+    body.founders.iter().find(|it| it.member == body.bootstrap_node).unwrap().seat.into()
+}
+
 fn missing_seats(planned: &Outcome) -> Vec<Value> {
     let plan = planned.json();
     plan["plan"]["missing"].as_array().unwrap().iter().map(|voter| voter["seat"].clone()).collect()

@@ -1,6 +1,6 @@
 //! One host lies to the operator's tools in a recovery.
 
-use super::{assert_kept, load, three_nodes};
+use super::{assert_kept, load, starting_seat, three_nodes};
 use crate::middleman::Middleman;
 use crate::support::{Local, TIMEOUT, eventually, run};
 use std::sync::{Arc, Mutex};
@@ -62,12 +62,9 @@ fn a_refusal_by_the_starting_seat_alone_is_not_final() {
     let mesh = three_nodes();
     mesh.cut_power();
     mesh.read_logs_on(0..3);
-    let body = mesh.signed_plan().charter.body;
-    let first = body.founders.iter().find(|it| it.member == body.bootstrap_node).unwrap().seat;
+    let first = starting_seat(&mesh.signed_plan().charter);
     let middleman = Middleman::intercepting(&mesh, move |seat, node, request| match request {
-        AdminRequest::Install { .. } if seat == usize::from(first) => {
-            Some(AdminReply::Refused("no".into()))
-        }
+        AdminRequest::Install { .. } if seat == first => Some(AdminReply::Refused("no".into())),
         _ => ask(node, request, TIMEOUT).ok(),
     });
     mesh.operator("recover apply --timeout 1").fails(3, "plan with --without");
@@ -154,10 +151,11 @@ fn seats_that_claim_a_majority_and_give_no_proof_get_only_the_timeout() {
     let mesh = three_nodes();
     mesh.cut_power();
     mesh.plan().ok();
-    mesh.open_inactive();
-    let _middleman = Middleman::intercepting(&mesh, |seat, node, request| match request {
+    // While all the launches that a plan needs answer, `recover` asks for no proof.
+    let silent = starting_seat(&mesh.open_inactive());
+    let _middleman = Middleman::intercepting(&mesh, move |seat, node, request| match request {
         AdminRequest::Review { .. } => None,
-        _ if seat == 2 => None,
+        _ if seat == silent => None,
         _ => ask(node, request, TIMEOUT).ok(),
     });
     eventually("the nodes claim a majority", || {

@@ -1,6 +1,6 @@
 //! Every node dies at once, at the worst moments.
 
-use super::{assert_kept, load};
+use super::{assert_kept, load, starting_seat};
 use crate::support::{
     BINARY, Dev, Local, Process, Program, Signal, copy_files, delay_syncs, descendants, eventually,
     is_alive, run, signal,
@@ -161,10 +161,8 @@ fn apply_without_the_bootstrap_node(mesh: &Local) {
     mesh.plan().ok();
     mesh.sign_plan(1).ok();
     mesh.sign_plan(2).ok();
-    let body = Proposal::load(&mesh.cell().proposal_path()).unwrap().charter.body;
-    let bootstrap_node =
-        body.founders.iter().find(|founder| founder.member == body.bootstrap_node).unwrap();
-    mesh.local.nodes()[usize::from(bootstrap_node.seat)].kill();
+    let charter = Proposal::load(&mesh.cell().proposal_path()).unwrap().charter;
+    mesh.local.nodes()[starting_seat(&charter)].kill();
     run(&mut mesh.command(&["recover", "apply", "--timeout=0.1"])).fails(3, "has not opened");
 }
 
