@@ -46,6 +46,10 @@ fn attack_names() -> PossibleValuesParser {
 }
 
 pub fn run(args: Args, output: OutputMode) -> Result<()> {
+    Arena::host(output, |arena| play(args, arena))
+}
+
+fn play(args: Args, arena: Arena) -> Result<()> {
     let (program, script) = args.subject()?;
     let mut attacks = script.attacks();
     if let Some(name) = args.only.iter().find(|&name| attacks.iter().all(|it| it.name != name)) {
@@ -53,7 +57,6 @@ pub fn run(args: Args, output: OutputMode) -> Result<()> {
         return Err(Failure::usage(why).into());
     }
     attacks.retain(|attack| args.only.is_empty() || args.only.contains(&attack.name.into()));
-    let arena = Arena::new(output)?;
     let mut attack_run = AttackRun::lay(&arena.mesh_dir(), Path::new(OWN_IMAGE), program, script)
         .map_err(|error| {
         if error.is::<BadScript>() { Failure::usage(error).into() } else { error }

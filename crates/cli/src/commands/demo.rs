@@ -10,7 +10,10 @@ use tallyguard_platform::OWN_IMAGE;
 pub struct Args {}
 
 pub fn run(Args {}: Args, output: OutputMode) -> anyhow::Result<()> {
-    let arena = Arena::new(output)?;
+    Arena::host(output, play)
+}
+
+fn play(arena: Arena) -> anyhow::Result<()> {
     let (dir, image) = (arena.mesh_dir(), Path::new(OWN_IMAGE));
     let story = tallyguard_adversary::demo::play(&dir, image, &mut |line| arena.narrate(line))?;
     arena.conclude(&story, story.ok)

@@ -6,6 +6,7 @@ use crate::support::{
 };
 use serde_json::Value;
 use std::path::Path;
+use std::time::Duration;
 
 /// Runs a command in a temporary directory of its own, which it must leave empty.
 fn tidy(args: &[&str]) -> Outcome {
@@ -59,6 +60,24 @@ fn an_interrupted_attack_leaves_no_process_and_no_file() {
     signal(attack.pid(), Signal::INT);
     assert_eq!(attack.finish(), Some(130));
     eventually("its processes are gone", || (!started.iter().copied().any(is_alive)).then_some(()));
+    assert!(is_empty(scratch.path()));
+}
+
+#[test]
+fn it_stops_before_its_files_go_however_often_it_is_signalled() {
+    let (_slot, scratch) = (Slot::take(), tempfile::tempdir().unwrap());
+    let mut attack =
+        Process::spawn(tallyguard().args(["attack", "kv"]).env("TMPDIR", scratch.path()));
+    assert!(attack.read_line().unwrap().starts_with("held"));
+    for _ in 0..200 {
+        signal(attack.pid(), Signal::TERM);
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    assert_eq!(attack.finish(), Some(143));
+    let verdicts = Vec::from_iter(std::iter::from_fn(|| attack.read_line()));
+    assert!(verdicts.iter().all(|line| line.starts_with("held")), "{verdicts:#?}");
+    let errors = attack.rest_of_errors();
+    assert!(!errors.contains("No such file") && !errors.contains("panicked"), "{errors}");
     assert!(is_empty(scratch.path()));
 }
 

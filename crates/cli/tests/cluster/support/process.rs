@@ -99,6 +99,12 @@ impl Process {
         found.unwrap_or_else(|| panic!("it never said {words:?}"))
     }
 
+    /// What it has yet to say on standard error, up to the end.
+    pub fn rest_of_errors(&mut self) -> String {
+        let lines = std::iter::from_fn(|| self.error_lines.recv_timeout(TIMEOUT).ok());
+        Vec::from_iter(lines).join("\n")
+    }
+
     pub fn end_input(&mut self) {
         self.child.stdin.take();
     }
