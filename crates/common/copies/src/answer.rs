@@ -77,6 +77,9 @@ pub enum FromStore {
     Surveyed(Vec<CopyStatus>),
     /// The link's last message. A link that ends without one may be dialled again at once.
     Refused(LinkRefusal),
+    /// The store misses the owner's beats, and the mesh has just answered it. So an owner that waits for
+    /// the mesh should ask again now, or a standby will take over.
+    Missed,
 }
 
 /// Why a store gives no receipt for a head.

@@ -68,7 +68,7 @@ impl PublicKey {
 }
 
 /// The key of one launch of an enclave. Clones share a sealing key, but never this.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct LaunchKey(Secret);
 
 /// The public half of a [`LaunchKey`].

@@ -97,6 +97,11 @@ pub enum Ends {
 /// follows from it. Only the latest of several acks may be told.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum News {
+    /// This standby of a volume with copies waits for its stores to miss the owner.
+    StandsBy {
+        /// That owner's.
+        epoch: u64,
+    },
     /// This instance has won the volume, at the head of the last [`DiskOp::List`].
     Claimed {
         /// Its epoch. No file that it makes has a lower counter.
@@ -136,6 +141,9 @@ pub enum DiskReply {
     /// The same, for a boot, if the instance that made the newest log writes to this very directory.
     /// Without it, a boot watches a busy owner for longer before it takes over.
     WritersFiles(Vec<FileName>),
+    /// The stores of a volume with copies cannot show the head of a [`DiskOp::List`]. The boot reads the head
+    /// again, and ends with this alarm if they cannot show the same one twice.
+    Lacking(crate::Error),
     /// What was read.
     Bytes(Vec<u8>),
     /// A [`DiskOp::Sync`] could not show that the files are durable.

@@ -105,6 +105,11 @@ pub enum Stall {
     /// Another instance kept changing the volume, or a copy its files, so the boot won no claim.
     #[error("another instance kept changing the volume, or a copy its files, so no claim was won")]
     Contested,
+    /// A boot of a volume with copies timed out, since stores in two zones did not give receipts for its state.
+    #[error(
+        "stores in two zones did not give receipts for the volume in time; see `tallyguard volume copies`"
+    )]
+    TooFewStores,
     /// Too many earlier writes still wait for the disk or the mesh.
     #[error("too many earlier writes still wait for the disk or the mesh")]
     Backlog,

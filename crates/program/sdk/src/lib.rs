@@ -27,12 +27,14 @@
 //! | End lockouts on time, or serve attested TLS | The crates `tallyguard-time`, `tallyguard-channel` and `tallyguard-https` |
 //! | Test a program with no mesh | `testbed`, behind the feature of that name |
 //! | Run volumes on another disk or network | [`Volume::open`], with a [`Disk`] and a [`Link`] |
+//! | Do that for a volume with copies | [`copies`] |
 //! | Drive a volume from a simulator | [`instance`] |
 #![warn(missing_docs, clippy::missing_errors_doc)]
 
 mod attest;
 pub mod bare;
 pub mod blocking;
+pub mod copies;
 #[allow(unsafe_code)]
 mod death_mark;
 mod disk;
@@ -71,8 +73,8 @@ pub use fingerprint::Fingerprint;
 pub use instance::{Booted, StandbyState};
 pub use options::{CHECK_INTERVAL, Options, TICK};
 pub use os::{
-    DirDisk, Directory, DiskThreads, HostSettings, Promotion, SharedPort, TcpLink, enter, open_in,
-    open_in_enclave, setting, tell_host, verify_in, with_signals_blocked,
+    DirDisk, Directory, DiskThreads, HostSettings, Promotion, SharedPort, TcpLink, TcpStores,
+    enter, open_in, open_in_enclave, setting, tell_host, verify_in, with_signals_blocked,
 };
 pub use pending::{CallWatch, Pending, writes_of_this_thread};
 pub use process::check_process;
@@ -92,6 +94,7 @@ pub mod enclave {
 pub mod protocol {
     pub use tallyguard_protocol::authority::Authority;
     pub use tallyguard_protocol::cell::CellRef;
+    pub use tallyguard_protocol::copied_volume::CopiedVolume;
     pub use tallyguard_protocol::envelope::{Envelope, Kind};
     pub use tallyguard_protocol::floors::FloorLevels;
     pub use tallyguard_protocol::frame::Session;
@@ -102,6 +105,7 @@ pub mod protocol {
     pub use tallyguard_protocol::keys::Secret;
     pub use tallyguard_protocol::manifest::Manifest;
     pub use tallyguard_protocol::signed::{Statement, Untrusted};
+    pub use tallyguard_protocol::store_settings::StoreAddresses;
     pub use tallyguard_protocol::token::{Credentials, EnclaveSigned};
 }
 

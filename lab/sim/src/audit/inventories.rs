@@ -104,7 +104,7 @@ impl Inventories {
                 needs
             }
             News::Acked(digest) => self.states[&digest].0.clone(),
-            News::WritesWait(_) | News::MeshIsSilent(_) => return Ok(()),
+            News::StandsBy { .. } | News::WritesWait(_) | News::MeshIsSilent(_) => return Ok(()),
             News::Ended => {
                 self.writers.remove(&id);
                 return Ok(());

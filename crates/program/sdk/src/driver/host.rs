@@ -38,6 +38,14 @@ pub(crate) fn sleep_until(has_ended: &mut dyn FnMut(&Waker) -> bool) {
 
 /// Carries out a volume's disk operations.
 pub trait Disk: Send + Sync + 'static {
+    /// Called once, before anything else. Only the disk over stores has more to say than its answers.
+    #[doc(hidden)]
+    fn attach(&self, _volume: Inbox) {}
+
+    /// Follows that news once the volume's lock is released, so that an operation can finish.
+    #[doc(hidden)]
+    fn writes_have_begun_to_wait(&self) {}
+
     /// Starts `op`, and later calls [`Completion::finish`] from any thread.
     /// It must not block.
     ///
@@ -105,6 +113,10 @@ impl Inbox {
     /// [`CHECK_INTERVAL`](crate::CHECK_INTERVAL), since an idle volume has no other sense of time.
     pub fn check_files(&self) {
         step(&self.0, |state| state.instance.check_files());
+    }
+
+    pub(crate) fn hear_stores(&self, word: crate::instance::StoresWord) {
+        step(&self.0, |state| state.instance.hear_stores(word));
     }
 
     /// Answers [`Link::request_tick`].

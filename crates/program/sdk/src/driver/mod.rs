@@ -11,7 +11,7 @@ pub(crate) use host::sleep_until;
 pub use host::{Completion, Disk, Inbox, Link};
 pub(crate) use turn::HeldTurn;
 
-use crate::disk::{DiskOp, Lane};
+use crate::disk::{DiskOp, Lane, News};
 use crate::instance::{BareInstance, Booted, Instance, Launch, Output, Purpose, Ticket};
 use crate::recovery_watch::{HintedGenerations, RecoveryWatch};
 use crate::{Error, Options, check_process};
@@ -75,8 +75,15 @@ pub(crate) struct DriverState {
 }
 
 enum DriverEffect {
-    Send { kind: Kind, route: Route, tag: u64, body: Vec<u8> },
+    Send {
+        kind: Kind,
+        route: Route,
+        tag: u64,
+        body: Vec<u8>,
+    },
     Disk(Lane, DiskOp),
+    /// Writes have begun to wait for the disk.
+    Hurry,
     RequestTick,
     Wake(Waker),
 }
@@ -101,7 +108,12 @@ impl Driver {
         options: Options,
         purpose: Purpose,
     ) -> Result<Arc<Self>, Error> {
-        let instance = Instance::without_store(Launch::new(&credentials, purpose)?, options);
+        let launch = Launch::new(&credentials, purpose)?;
+        if launch.group.is_some() {
+            let why = "a program that keeps its own files cannot have copies; sign its manifest without --copies";
+            return Err(Error::BadLaunch(why.into()));
+        }
+        let instance = Instance::without_store(launch, options);
         Self::join(instance, credentials, None, link)
     }
 
@@ -131,6 +143,7 @@ impl Driver {
             let (turn, has_dropped_write) = Default::default();
             Self { state, turn, has_dropped_write, disk, link: Some(Box::new(link)) }
         });
+        driver.disk.iter().for_each(|disk| disk.attach(Inbox(Arc::downgrade(&driver))));
         driver.step(|_| Ok(())).map(|()| driver)
     }
 
@@ -190,11 +203,14 @@ impl Driver {
         if let dropped @ Err(_) = self.check_no_dropped_write() {
             state.instance.with_bare(|bare| bare.end_on(dropped));
         }
-        let effects = state.effects();
+        let mut effects = state.effects();
         state.kept_alive = state.instance.heals_before_closing().then(|| self.clone());
         // Under the lock, so that no other thread's news or operation can overtake it.
         if let Some(disk) = &self.disk {
-            std::iter::from_fn(|| state.instance.next_news()).for_each(|news| disk.note(news));
+            while let Some(news) = state.instance.next_news() {
+                disk.note(news);
+                effects.extend((news == News::WritesWait(true)).then_some(DriverEffect::Hurry));
+            }
         }
         drop(state);
         let link = self.link();
@@ -206,6 +222,9 @@ impl Driver {
                 DriverEffect::Disk(lane, op) => {
                     let disk = self.disk.as_ref().expect("only a store asks for its disk");
                     disk.submit(op, Completion { driver: Arc::downgrade(self), lane });
+                }
+                DriverEffect::Hurry => {
+                    self.disk.iter().for_each(|it| it.writes_have_begun_to_wait())
                 }
                 DriverEffect::RequestTick => link.request_tick(),
                 DriverEffect::Wake(waker) => waker.wake(),

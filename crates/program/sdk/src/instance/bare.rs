@@ -52,7 +52,7 @@ impl BareInstance {
             // Left to itself it would start with four, which most volumes never need.
             outputs: Outputs::with_capacity(2),
             booted: None,
-            phase: Phase::Booting(Box::new(Claimant::new(launch.purpose, timeout_ticks))),
+            phase: Phase::Booting(Box::new(Claimant::new(launch, timeout_ticks))),
             channel: MeshChannel::new(launch.cell, &launch.entropy),
             purpose: launch.purpose,
             calls: 0,
@@ -80,6 +80,10 @@ impl BareInstance {
     /// Whether a boot waits for the mesh, and not for its storage to be checked.
     pub(super) fn boot_waits_for_mesh(&self) -> bool {
         matches!(&self.phase, Phase::Booting(it) if !it.is_checking() && !it.has_new_head())
+    }
+
+    pub(super) fn is_dormant(&self) -> bool {
+        matches!(&self.phase, Phase::Booting(claimant) if claimant.is_dormant())
     }
 
     pub fn ended(&self) -> Option<&Error> {
@@ -135,7 +139,7 @@ impl BareInstance {
     }
 
     pub(super) fn wants_tick(&self) -> bool {
-        self.boot_waits_for_mesh()
+        self.boot_waits_for_mesh() && !self.is_dormant()
             || matches!(self.phase, Phase::Owning) && self.ownership.wants_tick()
     }
 

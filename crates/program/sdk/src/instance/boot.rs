@@ -87,6 +87,9 @@ impl DiskCheck {
     }
 
     pub fn disk_done(&mut self, reply: DiskReply, claimant: &mut Claimant) -> CheckProgress {
+        if let DiskReply::Lacking(why) = reply {
+            return claimant.note_lack(why).and(Ok(None));
+        }
         claimant.note_progress();
         let step = match (&mut self.stage, reply) {
             (CheckStage::Listing, DiskReply::Files(files)) => {

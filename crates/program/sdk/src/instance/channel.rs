@@ -386,6 +386,11 @@ impl MeshChannel {
         self.turned_away = true;
     }
 
+    /// Resends at once, since the cell is said to answer again.
+    pub fn resend_now(&mut self) {
+        (self.backoff, self.resend_due) = (Backoff::default(), true);
+    }
+
     /// Resends at the next tick. An agent that has restarted says nothing of the cell's load.
     pub fn envelopes_lost(&mut self) {
         self.backoff = Backoff::default();

@@ -10,6 +10,7 @@
 //! | `Asking` with `Claim` | The record | The boot ends if this launch is the owner, and otherwise starts again. |
 //! | `Asking` with `Fence` | The record | `Heard`, or `Asking` with `Head` if a rival has claimed |
 //! | `Resting` | Its ticks to pass, or a promotion | `Asking` with `Head` |
+//! | `Dormant` | A promotion. Only a standby with copies waits so, and holds no state. | `Asking` with `Head` |
 //! | `Verified` | Nothing | The verification has ended. |
 //!
 //! To start again is to ask for the head, or to send `Fence` if a busy owner keeps outrunning the
@@ -19,7 +20,7 @@
 use super::channel::{Heard, MeshChannel, too_low};
 use super::standby::StandbyRole;
 use super::takeover::Takeover;
-use super::{Outputs, Purpose};
+use super::{Launch, Outputs, Purpose};
 use crate::{Code, Error, Stall, StandbyState};
 use tallyguard_layout::Witness;
 use tallyguard_protocol::record::{Command, Record};
@@ -28,6 +29,8 @@ use tallyguard_protocol::record::{Command, Record};
 const MAX_ATTEMPTS: u32 = 16;
 /// A check that finds no more new bytes than this takes a few milliseconds at most.
 const CAUGHT_UP_BYTES: usize = 64 << 10;
+/// How long a standby with copies leaves a fenced volume to whoever fenced it. That has loaded it already.
+const FENCERS_TICKS: u64 = 10;
 
 enum ClaimStage {
     /// Only an answer to request `since`, or a later one, will do. None until it is asked.
@@ -39,12 +42,14 @@ enum ClaimStage {
     Resting {
         ticks: u32,
     },
+    Dormant,
     Checking,
     Verified,
 }
 
 pub(crate) struct Claimant {
     purpose: Purpose,
+    has_copies: bool,
     stage: ClaimStage,
     head: Record,
     /// What every check so far has found the storage to prove.
@@ -75,16 +80,22 @@ pub(crate) struct Claimant {
     refusal: Option<Error>,
     /// A verification that succeeds if the next head has all the acks that the storage proves.
     provisional: Option<Record>,
+    /// The head that the stores were last found to lack.
+    lacked: Option<Record>,
+    /// The epoch at which it has become dormant, until the disk has been told.
+    pub(super) untold_dormancy: Option<u64>,
 }
 
 impl Claimant {
-    pub(super) fn new(purpose: Purpose, timeout_ticks: u64) -> Self {
+    pub(super) fn new(&Launch { purpose, group, .. }: &Launch, timeout_ticks: u64) -> Self {
+        let has_copies = group.is_some();
         Self {
             purpose,
+            has_copies,
             stage: ClaimStage::Asking { command: Command::Head, since: None },
             head: Record::UNBORN,
             witness: Witness::default(),
-            takeover: Takeover::new(timeout_ticks),
+            takeover: Takeover::new(timeout_ticks, has_copies),
             standby: (purpose == Purpose::Standby).then(StandbyRole::default),
             new_bytes: usize::MAX,
             is_gaining: false,
@@ -100,6 +111,8 @@ impl Claimant {
             files_steady: false,
             refusal: None,
             provisional: None,
+            lacked: None,
+            untold_dormancy: None,
         }
     }
 
@@ -119,6 +132,10 @@ impl Claimant {
 
     fn is_resting(&self) -> bool {
         matches!(self.stage, ClaimStage::Resting { .. })
+    }
+
+    pub(super) fn is_dormant(&self) -> bool {
+        matches!(self.stage, ClaimStage::Dormant)
     }
 
     /// Call it during a check, if the head's owner writes to the very directory that is being checked.
@@ -165,11 +182,17 @@ impl Claimant {
     /// What a standby saw before its promotion does not count towards a fence.
     pub(super) fn promote(&mut self, epoch: u64) {
         if self.standby.as_mut().is_some_and(|it| it.promote(epoch)) {
-            (self.takeover, self.attempts) = (Takeover::new(self.timeout_ticks), 1);
-            if self.is_resting() {
+            (self.takeover, self.attempts) =
+                (Takeover::new(self.timeout_ticks, self.has_copies), 1);
+            if self.is_resting() || self.is_dormant() {
                 self.ask(Command::Head);
             }
         }
+    }
+
+    /// The owner is back. A claim or a fence that has been sent may still land.
+    pub(super) fn withdraw_promotion(&mut self) {
+        self.standby.iter_mut().for_each(StandbyRole::withdraw);
     }
 
     pub(super) fn standby_state(&self) -> StandbyState {
@@ -237,6 +260,17 @@ impl Claimant {
         Ok(false)
     }
 
+    /// Ends a check whose head the stores cannot show. An alarm stands once they lack one head twice, since
+    /// an owner may have moved on under the first look.
+    pub(super) fn note_lack(&mut self, why: Error) -> Result<(), Error> {
+        let lacked = (why.code() != Code::Unavailable).then_some(self.head);
+        if std::mem::replace(&mut self.lacked, lacked) == Some(self.head) && lacked.is_some() {
+            return Err(why);
+        }
+        self.takeover.forget_the_look();
+        self.start_again(None)
+    }
+
     pub fn claim(&mut self) {
         let Record { epoch, digest, .. } = self.head;
         self.ask(Command::Claim { epoch, digest });
@@ -285,7 +319,11 @@ impl Claimant {
         let is_contested = (self.has_lost || self.takeover.head_has_moved)
             && stall == Stall::Timeout
             && self.silent_ticks <= self.idle_ticks / 2;
-        Err(Error::Unavailable(if is_contested { Stall::Contested } else { stall }))
+        Err(Error::Unavailable(match () {
+            _ if self.has_copies && self.storage_ticks > self.idle_ticks / 2 => Stall::TooFewStores,
+            _ if is_contested => Stall::Contested,
+            _ => stall,
+        }))
     }
 
     /// Returns the record once it shows that this launch has won its claim.
@@ -311,6 +349,10 @@ impl Claimant {
             self.take_head(record, channel)?;
         } else if !channel.owns(&record) {
             self.has_lost = true;
+            // A boot has one fence, which would be spent in vain on the last epoch.
+            if self.has_copies && record.epoch != self.head.epoch {
+                self.takeover.forget_the_look();
+            }
             self.start_again(None)?;
         } else if (record.digest, record.counter) == (self.head.digest, record.epoch) {
             return Ok(Some(record));
@@ -331,8 +373,17 @@ impl Claimant {
         if self.refusal.take_if(|refusal| refusal.code() == Code::MeshBehind).is_some() {
             self.witness.check(&head)?;
         }
-        if self.standby.as_mut().is_some_and(|it| it.note_head(&head, self.timeout_ticks)) {
+        let patience =
+            self.timeout_ticks.min(if self.has_copies { FENCERS_TICKS } else { u64::MAX });
+        if self.standby.as_mut().is_some_and(|it| it.note_head(&head, patience)) {
             self.promote(head.epoch);
+        }
+        if let Some(standby) = self.standby.as_mut().filter(|_| self.has_copies)
+            && standby.awaits_the_end_of(&head)
+        {
+            (self.head, standby.follows, self.refusal) = (head, Some(head), None);
+            (self.stage, self.untold_dormancy) = (ClaimStage::Dormant, Some(head.epoch));
+            return Ok(());
         }
         self.takeover.note_head(&head);
         let moved = (head.digest, head.epoch == 0) != (self.head.digest, self.head.epoch == 0);

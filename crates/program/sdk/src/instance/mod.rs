@@ -10,6 +10,7 @@ mod channel;
 mod claimant;
 mod ownership;
 mod standby;
+mod stores;
 mod takeover;
 mod ticket;
 
@@ -33,6 +34,7 @@ mod survey;
 pub(crate) use bare::BareInstance;
 pub(crate) use claimant::Claimant;
 pub use standby::StandbyState;
+pub use stores::StoresWord;
 pub(crate) use ticket::CallKind;
 pub use ticket::Ticket;
 
@@ -47,6 +49,7 @@ use news::ToldNews;
 use owner::ServingStore;
 use std::collections::VecDeque;
 use tallyguard_protocol::cell::CellRef;
+use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::dating::MessageDate;
 use tallyguard_protocol::frame::Session;
 use tallyguard_protocol::handshake::HandshakeError;
@@ -84,7 +87,7 @@ impl Launch {
             cell: manifest.program().map_err(not_a_program)?.cell,
             entropy: Secret::random(),
             purpose,
-            group: None,
+            group: CopiedVolume::of_launch(credentials).map(|volume| volume.group_id()),
         })
     }
 }
@@ -307,7 +310,8 @@ impl Instance {
 
     /// Whether anything waits, so that [`Self::tick`] should be called each [`crate::TICK`].
     pub fn wants_tick(&self) -> bool {
-        self.bare.wants_tick() || matches!(self.storage, Storage::Booting(_)) || self.is_healing()
+        let is_booting = matches!(self.storage, Storage::Booting(_)) && !self.bare.is_dormant();
+        self.bare.wants_tick() || is_booting || self.is_healing()
     }
 
     /// Lets one [`crate::TICK`] pass, for resends and timeouts.

@@ -14,6 +14,9 @@ pub(super) struct ToldNews {
 
 impl ToldNews {
     pub fn next(&mut self, bare: &mut BareInstance, writes_wait: bool) -> Option<News> {
+        if let Some(epoch) = bare.claimant().and_then(|it| it.untold_dormancy.take()) {
+            return Some(News::StandsBy { epoch });
+        }
         if let Some(record) = &bare.booted
             && bare.ownership.acked() > 0
             && !replace(&mut self.claim, true)

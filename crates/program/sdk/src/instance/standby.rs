@@ -52,6 +52,15 @@ impl StandbyRole {
         is_news
     }
 
+    pub fn withdraw(&mut self) {
+        self.promotion = None;
+    }
+
+    /// Whether only another promotion could let it take the volume from this head's owner.
+    pub fn awaits_the_end_of(&self, head: &Record) -> bool {
+        head.owner.is_some() && self.promotion < Some(head.epoch) && !self.may_take(head)
+    }
+
     pub fn note_own_fence(&mut self) {
         self.yields_to_a_fence = false;
     }

@@ -18,6 +18,8 @@ const FIRST_GROWTH_TICKS: u64 = 15;
 #[derive(Default)]
 pub(super) struct Takeover {
     timeout_ticks: u64,
+    /// Its stores get every head, and two zones of them have vouched for any that a look verifies.
+    has_copies: bool,
     head: Option<Record>,
     /// How many answers in a row have had a new write.
     moves: u32,
@@ -55,8 +57,8 @@ struct CopyLag {
 }
 
 impl Takeover {
-    pub fn new(timeout_ticks: u64) -> Self {
-        Self { timeout_ticks, ..Self::default() }
+    pub fn new(timeout_ticks: u64, has_copies: bool) -> Self {
+        Self { timeout_ticks, has_copies, ..Self::default() }
     }
 
     pub fn note_head(&mut self, head: &Record) {
@@ -94,7 +96,7 @@ impl Takeover {
 
     /// The disk has behaved as a copy does.
     pub fn note_copy(&mut self) {
-        if !self.is_beside_the_owner() {
+        if !self.is_beside_the_owner() && !self.has_copies {
             self.lag.get_or_insert_default();
         }
     }
@@ -105,6 +107,10 @@ impl Takeover {
             lag.ticks += ticks;
             lag.still_ticks += ticks;
         }
+    }
+
+    pub fn forget_the_look(&mut self) {
+        self.last_look = LookResult::Failed;
     }
 
     fn is_verified(&self) -> bool {
@@ -128,6 +134,7 @@ impl Takeover {
     /// Call it after an attempt that failed. A boot fences at most once.
     pub fn decide_to_fence(&mut self) -> bool {
         let enough = match self.is_beside_the_owner() {
+            _ if self.has_copies => 0,
             true => HEADS_TO_FENCE,
             false => HEADS_OF_A_REPLICA << self.lacked.min(2),
         };

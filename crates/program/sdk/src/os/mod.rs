@@ -19,8 +19,10 @@ mod promotion;
 mod settings;
 mod signals;
 mod stamps;
+mod store_sockets;
 mod synced;
 mod tcp_link;
+mod tcp_stores;
 
 pub use dir_disk::{DirDisk, DiskThreads};
 pub use directory::Directory;
@@ -38,13 +40,16 @@ pub use signals::with_signals_blocked;
 pub(crate) use stamps::BootStamps;
 pub(crate) use synced::SyncedBytes;
 pub use tcp_link::TcpLink;
+pub use tcp_stores::TcpStores;
 
+use crate::copies::CopiesDisk;
 use crate::driver::Driver;
 use crate::format::bare_name;
 use crate::instance::Purpose;
 use crate::{Booted, Code, Error, Options, Volume};
 use std::sync::Arc;
 use tallyguard_enclave::{DefaultPlatform, Enclave, Platform};
+use tallyguard_protocol::store_settings::StoreAddresses;
 
 /// Collects this launch's credentials, directory and settings from the platform.
 ///
@@ -77,12 +82,13 @@ pub async fn open_in_enclave() -> Result<Volume, Error> {
 /// # Errors
 /// [`Error::BadLaunch`] if the host's settings are not valid, and those of [`Volume::open`].
 pub async fn open_in(enclave: Enclave) -> Result<Volume, Error> {
-    if is_standby(&enclave)? {
+    let purpose = if is_standby(&enclave)? { Purpose::Standby } else { Purpose::Serve };
+    if purpose == Purpose::Standby && !has_copies(&enclave) {
         let (link, options) = connect(&enclave)?;
         let disk = own_disk(&enclave)?;
         return promotion::stand_by(enclave, disk, link, options).await;
     }
-    Volume::claim(start(enclave, Purpose::Serve)?).await
+    Volume::claim(start(enclave, purpose)?).await
 }
 
 /// Like [`crate::verify`], on the enclave's own directory.
@@ -105,8 +111,29 @@ pub async fn verify_in(enclave: Enclave) -> Result<Booted, Error> {
 
 fn start(enclave: Enclave, purpose: Purpose) -> Result<Arc<Driver>, Error> {
     let (link, options) = connect(&enclave)?;
+    if has_copies(&enclave) {
+        let disk = disk_over_stores(&enclave, &link, options)?;
+        return Driver::start(enclave.credentials, disk, link, options, purpose);
+    }
     let disk = own_disk(&enclave)?;
     Driver::start(enclave.credentials, disk, link, options, purpose)
+}
+
+fn has_copies(enclave: &Enclave) -> bool {
+    enclave.credentials.identity().manifest.copies().is_some()
+}
+
+fn disk_over_stores(
+    enclave: &Enclave,
+    link: &TcpLink,
+    options: Options,
+) -> Result<CopiesDisk, Error> {
+    let addresses = setting(enclave, StoreAddresses::SETTING)?.ok_or_else(|| {
+        let name = StoreAddresses::SETTING;
+        Error::BadLaunch(format!("the volume has copies, but the host's setting {name} is missing"))
+    })?;
+    let stores = TcpStores::beside(link, &enclave.credentials, addresses).map_err(no_threads)?;
+    CopiesDisk::new(&enclave.credentials, stores, options)
 }
 
 fn own_disk(enclave: &Enclave) -> Result<DirDisk, Error> {

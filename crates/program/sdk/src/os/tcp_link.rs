@@ -3,6 +3,7 @@
 //! A caller that blocks does the reading in that thread's place, so its reply wakes nobody else.
 
 use super::signals::with_signals_blocked;
+use super::store_sockets::StoreSockets;
 use crate::driver::sleep_until;
 use crate::{CHECK_INTERVAL, Inbox, Link, TICK};
 use mio::net::TcpStream;
@@ -13,7 +14,7 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
 use std::task::{Wake, Waker};
 use std::time::{Duration, Instant};
 use tallyguard_io::{
@@ -45,6 +46,8 @@ struct Shared {
     pump: Registry,
     pump_waker: mio::Waker,
     bell: Arc<CallerBell>,
+    /// The links of a volume with copies, which are in the reader's poll too.
+    stores: OnceLock<Weak<StoreSockets>>,
 }
 
 #[derive(Default)]
@@ -96,9 +99,10 @@ impl TcpLink {
             pump: poll.registry().try_clone()?,
             pump_waker: mio::Waker::new(poll.registry(), WAKE)?,
             bell: Arc::new(CallerBell { waker, may_sleep: AtomicBool::new(false) }),
+            stores: OnceLock::new(),
             reading: Mutex::new(SocketReader {
                 poll: sockets,
-                events: Events::with_capacity(4),
+                events: Events::with_capacity(8),
                 buffer: ReadBuffer::new(READ_SIZE, MAX_HANDSHAKE),
                 busy_poll: BusyPoll::default(),
             }),
@@ -110,6 +114,13 @@ impl TcpLink {
             tallyguard_io::spawn("volume-link", move || pump.run(poll, agent))
         })?;
         Ok(Self(shared))
+    }
+
+    /// Sockets that are served by whoever reads this link.
+    pub(super) fn share_poll(&self) -> io::Result<Arc<StoreSockets>> {
+        let stores = Arc::new(StoreSockets::new(self.0.sockets.try_clone()?));
+        self.0.stores.set(Arc::downgrade(&stores)).map_err(|_| ErrorKind::AlreadyExists)?;
+        Ok(stores)
     }
 }
 
@@ -216,6 +227,10 @@ impl Shared {
         if self.exchange(&reading.events, &mut reading.buffer).is_err() {
             self.hang_up();
         }
+        if let Some(stores) = self.stores.get().and_then(Weak::upgrade) {
+            let theirs = reading.events.iter().filter(|it| it.token() >= StoreSockets::FIRST_TOKEN);
+            theirs.for_each(|event| stores.serve(event));
+        }
     }
 
     fn exchange(&self, events: &Events, buffer: &mut ReadBuffer) -> Result<(), ReadError> {
@@ -258,7 +273,7 @@ impl Shared {
     }
 }
 
-fn check_poll(polled: io::Result<()>) {
+pub(super) fn check_poll(polled: io::Result<()>) {
     match polled {
         Err(error) if error.kind() != ErrorKind::Interrupted => panic!("epoll: {error}"),
         _ => {}

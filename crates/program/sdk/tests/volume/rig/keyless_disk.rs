@@ -68,7 +68,7 @@ impl KeylessDisk {
                 self.listed_for[&program]
             }
             News::Acked(digest) => digest,
-            News::WritesWait(_) | News::MeshIsSilent(_) => return,
+            News::StandsBy { .. } | News::WritesWait(_) | News::MeshIsSilent(_) => return,
             News::Ended => return assert!(self.listed_for.remove(&program).is_some()),
         };
         let needs =

@@ -1,0 +1,235 @@
+//! Sends each append to every holder, and says when enough of them have it.
+//!
+//! | The append ends | It is answered once |
+//! |---|---|
+//! | A record | Two zones have given receipts for that record's digest |
+//! | A large file | Every holder that keeps up has filed it. Two zones do after a second, or at once if a write waits. |
+//! | A small checkpoint | Two zones have filed it. It shares the records' link, so no holder gets it later than its record. |
+//! | Nothing | Two zones have taken it |
+//!
+//! A store's word counts only while the link that it came on lasts, since the store may then have lost its disk.
+
+use super::links::{CopiesOutput, GroupLinks, LinkUse, StoreLinkId, StoreSet};
+use super::send_queue::weight_of;
+use crate::disk::{DiskReply, Ends, FileKind, FileName, Lane};
+use crate::instance::StoresWord;
+use bytes::Bytes;
+use smallvec::SmallVec;
+use tallyguard_copies::{Completes, FilePiece, FromStore, MAX_PIECE};
+use tallyguard_protocol::planted::{Bug, Size};
+
+const PIECE: Size = Size { usual: MAX_PIECE, shrunk: 500 };
+/// A link is dropped once it lacks this much of what two zones have. Its store then fetches from its peers.
+const MAX_LAG: Size = Size { usual: 4 << 20, shrunk: 4 << 10 };
+/// How long a finished file waits for a third store, so that its record can have three receipts.
+const PATIENCE_TICKS: u8 = 4;
+
+#[derive(Default)]
+pub(super) struct Appends {
+    /// The pieces of each record or file that lacks two zones. A new link is sent them all.
+    unsettled: Vec<(LinkUse, FilePiece)>,
+    awaited: SmallVec<[AwaitedAppend; 1]>,
+    /// No file waits for these.
+    laggards: StoreSet,
+    /// The last large file to be finished. A laggard that files it has caught up.
+    last_file: Option<FileName>,
+    pub writes_wait: bool,
+}
+
+struct AwaitedAppend {
+    lane: Lane,
+    purpose: LinkUse,
+    file: FileName,
+    end: u64,
+    ends: Ends,
+    reply: DiskReply,
+    confirmed: StoreSet,
+    ticks_without: u8,
+    ticks_with_two_zones: u8,
+}
+
+/// An append, and what to answer once the stores have it.
+pub(super) struct NewAppend {
+    pub lane: Lane,
+    pub file: FileName,
+    pub offset: u64,
+    pub bytes: Bytes,
+    pub ends: Ends,
+    pub reply: DiskReply,
+}
+
+impl Appends {
+    pub fn submit(&mut self, append: NewAppend, links: &mut GroupLinks) {
+        let NewAppend { lane, file, mut offset, mut bytes, ends, reply } = append;
+        let purpose = match (file.kind, offset, ends) {
+            (FileKind::Log, ..) | (FileKind::Checkpoint, 0, Ends::File(_)) => LinkUse::Main,
+            _ => LinkUse::Bulk,
+        };
+        let (end, confirmed) = (offset + bytes.len() as u64, StoreSet::default());
+        self.awaited.push(AwaitedAppend {
+            lane,
+            purpose,
+            file,
+            end,
+            ends,
+            reply,
+            confirmed,
+            ticks_without: 0,
+            ticks_with_two_zones: 0,
+        });
+        if purpose == LinkUse::Bulk && ends != Ends::Nothing {
+            self.last_file = Some(file);
+        }
+        let holders = links.those(|member| member.is_holder);
+        loop {
+            let part = bytes.split_to(bytes.len().min(PIECE.get()));
+            let completes = match ends {
+                Ends::File(hash) if bytes.is_empty() => Completes::File(hash),
+                Ends::State(digest) if bytes.is_empty() => Completes::State(digest),
+                _ => Completes::Nothing,
+            };
+            let piece = FilePiece { file, offset, completes, acked: None, bytes: part };
+            offset += piece.bytes.len() as u64;
+            for store in holders.iter() {
+                match links.link(store, purpose) {
+                    Some(link) => links.with_queue(link, |queue| queue.push(piece.clone())),
+                    None => links.need(store, purpose),
+                }
+            }
+            self.unsettled.reserve_exact(usize::from(self.unsettled.capacity() == 0));
+            self.unsettled.push((purpose, piece));
+            if bytes.is_empty() {
+                return;
+            }
+        }
+    }
+
+    /// Sends a holder, which has had none of it on this link, all that lacks two zones.
+    pub fn resend(&self, store: u8, purpose: LinkUse, links: &mut GroupLinks) {
+        for (_, piece) in self.unsettled.iter().filter(|it| it.0 == purpose) {
+            match links.link(store, purpose) {
+                Some(link) => links.with_queue(link, |queue| queue.push(piece.clone())),
+                None => links.need(store, purpose),
+            }
+        }
+    }
+
+    pub fn link_down(&mut self, link: StoreLinkId) {
+        if !Bug::ReceiptOutlivesItsLink.is_planted() {
+            let on_it = self.awaited.iter_mut().filter(|append| append.purpose == link.purpose);
+            on_it.for_each(|append| append.confirmed.set(link.store, false));
+        }
+    }
+
+    pub fn hear(&mut self, link: StoreLinkId, message: &FromStore, links: &mut GroupLinks) {
+        match *message {
+            FromStore::Taken { file, end } => {
+                links.with_queue(link, |queue| queue.note_taken(file, end));
+            }
+            FromStore::Filed { file, .. } if Some(file) == self.last_file => {
+                self.laggards.set(link.store, false);
+            }
+            _ => {}
+        }
+        for append in self.awaited.iter_mut().filter(|append| append.purpose == link.purpose) {
+            if append.is_confirmed_by(message) {
+                append.confirmed.set(link.store, true);
+            }
+        }
+    }
+
+    pub fn tick(&mut self, links: &mut GroupLinks) {
+        for append in &mut self.awaited {
+            if links.span_two_zones(append.confirmed) {
+                append.ticks_with_two_zones += 1;
+                continue;
+            }
+            append.ticks_without = (append.ticks_without + 1) % PATIENCE_TICKS;
+            // A successor may have the stores, and no advance will go out to show that.
+            if append.ticks_without == 0 {
+                links.outputs.push_back(CopiesOutput::Word(StoresWord::AskTheMesh));
+            }
+        }
+    }
+
+    /// Lets go of files that were given up before their ends.
+    pub fn forget(&mut self, files: &[FileName], links: &mut GroupLinks) {
+        for &file in files {
+            let unsettled = self.unsettled.len();
+            self.unsettled.retain(|it| it.1.file != file);
+            for store in links.all().iter().filter(|_| self.unsettled.len() < unsettled) {
+                if let Some(link) = links.link(store, LinkUse::Bulk) {
+                    links.with_queue(link, |queue| queue.forget(file));
+                }
+            }
+        }
+    }
+
+    /// Answers the appends that enough stores have. Returns whether there were any.
+    pub fn settle(&mut self, links: &mut GroupLinks) -> bool {
+        let before = self.awaited.len();
+        while let Some(at) = self.awaited.iter().position(|it| self.is_settled(it, links)) {
+            let append = self.awaited.remove(at);
+            if append.ends != Ends::Nothing {
+                self.unsettled.retain(|it| it.1.file != append.file);
+            }
+            if append.ends_a_large_file() {
+                let holders = links.those(|member| member.is_holder);
+                holders.without(append.confirmed).iter().for_each(|it| self.laggards.set(it, true));
+            }
+            links.outputs.push_back(CopiesOutput::Done(append.lane, Ok(append.reply)));
+        }
+        self.awaited.len() < before
+    }
+
+    fn is_settled(&self, append: &AwaitedAppend, links: &GroupLinks) -> bool {
+        if Bug::OneReceiptIsEnough.is_planted() && !append.confirmed.is_empty() {
+            return true;
+        }
+        let awaits_more = || {
+            let keeping_up = links.linked_holders().without(self.laggards);
+            !keeping_up.without(append.confirmed).is_empty()
+                && !self.writes_wait
+                && append.ticks_with_two_zones < PATIENCE_TICKS
+        };
+        links.span_two_zones(append.confirmed) && !(append.ends_a_large_file() && awaits_more())
+    }
+
+    /// A link that is too far behind what two zones have confirmed, if there is one.
+    pub fn lagging_link(&self, links: &mut GroupLinks) -> Option<StoreLinkId> {
+        for purpose in [LinkUse::Main, LinkUse::Bulk] {
+            let unsettled = self.unsettled.iter().filter(|it| it.0 == purpose);
+            let limit = MAX_LAG.get() + unsettled.map(|it| weight_of(&it.1)).sum::<usize>();
+            for store in links.all().iter() {
+                if let Some(link) = links.link(store, purpose)
+                    && links.with_queue(link, |queue| queue.weight) > limit
+                {
+                    return Some(link);
+                }
+            }
+        }
+        None
+    }
+}
+
+impl AwaitedAppend {
+    fn ends_a_large_file(&self) -> bool {
+        self.purpose == LinkUse::Bulk && self.ends != Ends::Nothing
+    }
+
+    fn is_confirmed_by(&self, message: &FromStore) -> bool {
+        match (self.ends, message) {
+            (Ends::State(own), FromStore::Receipt { digest, .. }) => {
+                own == *digest || Bug::AnyReceiptCounts.is_planted()
+            }
+            (Ends::File(own), FromStore::Filed { file, hash }) => {
+                (self.file, own) == (*file, *hash)
+            }
+            (ends, FromStore::Taken { file, end }) => {
+                (self.file, self.end) == (*file, *end)
+                    && (ends == Ends::Nothing || Bug::TakenCountsAsAReceipt.is_planted())
+            }
+            _ => false,
+        }
+    }
+}

@@ -1,0 +1,311 @@
+//! The disk over stores as a state machine: no socket, clock or randomness.
+
+use super::appends::{Appends, NewAppend};
+use super::blocks::{BlockReads, no_store_answered};
+use super::boot_files::CheckedFiles;
+use super::links::{CopiesOutput, GroupLinks, LinkUse, StoreLinkId};
+use super::presence::OwnerPresence;
+use super::search::HeadSearch;
+use super::space::SignedSpace;
+use super::vacancy::VacancyCount;
+use crate::disk::{DiskOp, DiskReply, Ends, FileName, Lane, News};
+use crate::instance::StoresWord;
+use tallyguard_copies::{FromStore, LinkRefusal, ToStore};
+use tallyguard_protocol::copied_volume::CopiedVolume;
+use tallyguard_protocol::ids::{Hash, PublicKey};
+
+/// Names one [`CopiesCore::read_block`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BlockTicket(pub(super) u64);
+
+/// One launch's side of its volume's stores.
+///
+/// After [`Self::new`], and any call that takes `&mut self`, carry out what [`Self::next_output`] yields.
+pub struct CopiesCore {
+    links: GroupLinks,
+    role: LaunchRole,
+    appends: Appends,
+    blocks: BlockReads,
+    space: SignedSpace,
+}
+
+enum LaunchRole {
+    Booting(Box<BootAmongStores>),
+    Owning(OwnerPresence),
+    Ended,
+}
+
+#[derive(Default)]
+struct BootAmongStores {
+    files: CheckedFiles,
+    /// The listing that is outstanding.
+    search: Option<HeadSearch>,
+    /// Only a standby has one.
+    vacancy: Option<VacancyCount>,
+}
+
+impl CopiesCore {
+    /// Starts to dial the volume's group, from a launch on `own_machine`.
+    pub fn new(volume: &CopiedVolume, own_machine: PublicKey) -> Self {
+        Self {
+            links: GroupLinks::new(volume, own_machine),
+            role: LaunchRole::Booting(Box::default()),
+            appends: Appends::default(),
+            blocks: BlockReads::default(),
+            space: SignedSpace::new(volume.space()),
+        }
+    }
+
+    /// The next thing for the driver to do, if there is one.
+    pub fn next_output(&mut self) -> Option<CopiesOutput> {
+        self.links.outputs.pop_front()
+    }
+
+    /// See [`Disk::room`](crate::Disk::room).
+    pub fn room(&self) -> u64 {
+        self.space.room()
+    }
+
+    /// See [`Disk::submit`](crate::Disk::submit).
+    pub fn submit(&mut self, lane: Lane, op: DiskOp) {
+        let links = &mut self.links;
+        let result = match (op, &mut self.role) {
+            (_, LaunchRole::Ended) => return,
+            (DiskOp::List { head }, LaunchRole::Booting(boot)) => {
+                boot.search = Some(HeadSearch::start(head, &mut boot.files, links));
+                return self.drive();
+            }
+            // No other volume shares a store's directory.
+            (DiskOp::List { .. }, _) => Ok(DiskReply::Files(Vec::new())),
+            (DiskOp::Read { file, offset, length }, LaunchRole::Booting(boot)) => {
+                Ok(DiskReply::Bytes(boot.files.read(file, offset, length)))
+            }
+            (DiskOp::Append { file, offset, bytes, ends }, LaunchRole::Owning(presence)) => {
+                match self.space.grow(file, bytes.len() as u64) {
+                    Ok(reply) => {
+                        if matches!(ends, Ends::State(_)) {
+                            presence.note_record(links);
+                        }
+                        let bytes = bytes.into();
+                        let append = NewAppend { lane, file, offset, bytes, ends, reply };
+                        return self.appends.submit(append, links);
+                    }
+                    full => full,
+                }
+            }
+            (op @ (DiskOp::Read { .. } | DiskOp::Append { .. }), _) => {
+                unreachable!("only a boot reads, and only an owner appends: {op:?}")
+            }
+            (DiskOp::Remove(files), _) => {
+                self.space.release(&files);
+                self.appends.forget(&files, links);
+                Ok(DiskReply::Done)
+            }
+            // The stores sync, check, mend and delete by themselves.
+            _ => Ok(DiskReply::Done),
+        };
+        links.outputs.push_back(CopiesOutput::Done(lane, result));
+    }
+
+    /// See [`Disk::note`](crate::Disk::note). It can end an append, but only if writes have begun to wait.
+    pub fn note(&mut self, news: News) {
+        let links = &mut self.links;
+        match (news, &mut self.role) {
+            (News::Acked(digest), _) => links.acked = Some(digest),
+            (News::StandsBy { epoch }, LaunchRole::Booting(boot)) => {
+                boot.files = CheckedFiles::default();
+                boot.vacancy.get_or_insert_default().watch(epoch, links);
+            }
+            (News::Claimed { epoch }, LaunchRole::Booting(boot)) => {
+                self.space.inherit(boot.files.whole().expect("a claim follows a listing"));
+                links.tell(links.all(), &ToStore::Claimed { epoch });
+                self.role = LaunchRole::Owning(OwnerPresence::new(epoch));
+            }
+            (News::WritesWait(writes_wait), _) => {
+                self.appends.writes_wait = writes_wait;
+                self.drive();
+            }
+            (News::MeshIsSilent(is_silent), LaunchRole::Owning(presence)) => {
+                presence.mesh_is_silent = is_silent;
+                presence.beat(links);
+            }
+            (News::Ended, role) => {
+                if matches!(role, LaunchRole::Owning(_)) {
+                    links.tell(links.all(), &ToStore::Leaving { acked: links.acked });
+                }
+                links.hang_up_all();
+                self.blocks.end_all(links);
+                (self.role, self.appends) = (LaunchRole::Ended, Appends::default());
+            }
+            _ => {}
+        }
+    }
+
+    /// Starts to read part of a segment. It waits for as long as some store may yet have the right bytes.
+    pub fn read_block(
+        &mut self,
+        file: FileName,
+        offset: u32,
+        length: u32,
+        hash: Hash,
+    ) -> BlockTicket {
+        let range = offset.into()..u64::from(offset) + u64::from(length);
+        let ticket = self.blocks.start(file, range, hash, &mut self.links);
+        if matches!(self.role, LaunchRole::Ended) {
+            self.blocks.end_all(&mut self.links);
+        }
+        ticket
+    }
+
+    /// Asks one more store for a block that is slow to come.
+    pub fn hedge(&mut self, ticket: BlockTicket) {
+        self.blocks.hedge(ticket, &mut self.links);
+    }
+
+    /// Stops waiting for a block, and returns the error for its reader.
+    pub fn give_up(&mut self, ticket: BlockTicket) -> std::io::Error {
+        self.blocks.cancel(ticket);
+        no_store_answered()
+    }
+
+    /// The store at the far end of a link that was dialled has proved itself.
+    pub fn link_up(&mut self, link: StoreLinkId) {
+        let links = &mut self.links;
+        if !links.note_up(link) {
+            return;
+        }
+        match &self.role {
+            LaunchRole::Booting(boot) if link.purpose == LinkUse::Main => {
+                boot.search.iter().for_each(|search| search.link_up(link, links));
+                boot.vacancy.iter().for_each(|vacancy| vacancy.link_up(link, links));
+            }
+            LaunchRole::Owning(presence) => {
+                links.send(link, ToStore::Claimed { epoch: presence.epoch });
+                if links.member(link.store).is_holder {
+                    self.appends.resend(link.store, link.purpose, links);
+                }
+            }
+            _ => {}
+        }
+        self.drive();
+    }
+
+    /// A link has broken, or could not be made.
+    pub fn link_down(&mut self, link: StoreLinkId) {
+        self.forget_link(link);
+        self.drive();
+    }
+
+    fn forget_link(&mut self, link: StoreLinkId) {
+        if !self.links.note_down(link) {
+            return;
+        }
+        self.appends.link_down(link);
+        self.blocks.link_down(link);
+        match &mut self.role {
+            _ if link.purpose == LinkUse::Bulk => {}
+            LaunchRole::Booting(boot) => {
+                boot.search.iter_mut().for_each(|search| search.link_down(link));
+                boot.vacancy.iter_mut().for_each(|it| it.hear(link.store, None, &mut self.links));
+            }
+            LaunchRole::Owning(presence) => presence.link_down(link.store),
+            LaunchRole::Ended => {}
+        }
+    }
+
+    fn hang_up(&mut self, link: StoreLinkId) {
+        self.links.outputs.push_back(CopiesOutput::HangUp(link));
+        self.forget_link(link);
+    }
+
+    /// Takes a message that came on `link`.
+    pub fn receive(&mut self, link: StoreLinkId, message: FromStore) {
+        let (links, store) = (&mut self.links, link.store);
+        if !links.is_up(link) {
+            return;
+        }
+        match (message, &mut self.role) {
+            (FromStore::Refused(why), role) => {
+                if matches!(role, LaunchRole::Owning(_))
+                    && matches!(why, LinkRefusal::NotOwner | LinkRefusal::Destroyed)
+                {
+                    links.outputs.push_back(CopiesOutput::Word(StoresWord::AskTheMesh));
+                }
+                links.note_refusal(link, why);
+                self.hang_up(link);
+            }
+            (FromStore::Bytes { id, mut bytes }, role) => {
+                links.note_read_answered(link, id);
+                if let LaunchRole::Booting(boot) = role
+                    && let Some(search) = &mut boot.search
+                {
+                    search.hear_bytes(link, id, &mut bytes, links);
+                }
+                self.blocks.hear_bytes(link, id, &mut bytes, links);
+            }
+            (FromStore::Vacancy(word), LaunchRole::Booting(boot)) => {
+                links.note_service(store);
+                boot.vacancy.iter_mut().for_each(|it| it.hear(store, Some(word), links));
+            }
+            (message, LaunchRole::Booting(boot)) => {
+                boot.search.iter_mut().for_each(|search| search.hear(store, &message));
+            }
+            (FromStore::Keeps { is_holder: true }, LaunchRole::Owning(_)) => {
+                if link.purpose == LinkUse::Main
+                    && !std::mem::replace(&mut links.member_mut(store).is_holder, true)
+                {
+                    self.appends.resend(store, LinkUse::Main, links);
+                    self.appends.resend(store, LinkUse::Bulk, links);
+                }
+            }
+            (FromStore::Missed, LaunchRole::Owning(_)) => {
+                links.outputs.push_back(CopiesOutput::Word(StoresWord::AskTheMesh));
+            }
+            (message, LaunchRole::Owning(presence)) => {
+                if matches!(message, FromStore::Receipt { .. }) {
+                    presence.note_receipt(store);
+                    links.note_service(store);
+                }
+                self.appends.hear(link, &message, links);
+            }
+            (_, LaunchRole::Ended) => {}
+        }
+        self.drive();
+    }
+
+    /// Lets one [`BEAT_INTERVAL`](super::BEAT_INTERVAL) pass.
+    pub fn tick(&mut self) {
+        let links = &mut self.links;
+        match &mut self.role {
+            LaunchRole::Booting(boot) => {
+                if let Some(failure) = boot.search.as_ref().and_then(|it| it.failure(links)) {
+                    boot.search = None;
+                    let lacking = Ok(DiskReply::Lacking(failure));
+                    links.outputs.push_back(CopiesOutput::Done(Lane::Main, lacking));
+                }
+            }
+            LaunchRole::Owning(presence) => presence.tick(links),
+            LaunchRole::Ended => return,
+        }
+        links.tick();
+        self.appends.tick(links);
+        self.blocks.tick();
+        self.drive();
+    }
+
+    fn drive(&mut self) {
+        if let LaunchRole::Booting(boot) = &mut self.role
+            && let Some(search) = &mut boot.search
+            && let Some(reply) = search.drive(&mut boot.files, &mut self.links)
+        {
+            boot.search = None;
+            self.links.outputs.push_back(CopiesOutput::Done(Lane::Main, Ok(reply)));
+        }
+        if self.appends.settle(&mut self.links) {
+            while let Some(link) = self.appends.lagging_link(&mut self.links) {
+                self.hang_up(link);
+            }
+        }
+        self.blocks.drive(&mut self.links);
+    }
+}

@@ -1,0 +1,250 @@
+//! Joins a [`CopiesCore`] to a volume and to a network. It has no thread of its own.
+
+use super::core::{BlockTicket, CopiesCore};
+use super::links::{CopiesOutput, StoreLinkId};
+use crate::disk::{DiskOp, DiskResult, FileName, News};
+use crate::instance::StoresWord;
+use crate::{Completion, Disk, Error, Inbox, Options, tell_host};
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::mpsc::{self, SyncSender};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
+use std::time::{Duration, Instant};
+use tallyguard_copies::{FromStore, ToStore};
+use tallyguard_protocol::copied_volume::CopiedVolume;
+use tallyguard_protocol::ids::{Hash, PublicKey};
+use tallyguard_protocol::token::Credentials;
+
+/// A block that takes this long is asked of one more store. A healthy one in another zone takes a third of it.
+const HEDGE_AFTER: Duration = Duration::from_millis(4);
+/// And this much more for each byte, which is 100 MB a second.
+const HEDGE_AFTER_A_BYTE: Duration = Duration::from_nanos(10);
+
+/// Carries one launch's messages to the stores of its group, and back.
+///
+/// It must deliver on a link only what the attested store on the dialled machine has sent, and in order.
+/// Every call comes under the disk's lock, so none may block or use the inbox before it returns.
+pub trait StoreNetwork: Send + Sync + 'static {
+    /// Called once, before anything else. From then on, call [`StoreInbox::tick`] each
+    /// [`BEAT_INTERVAL`](super::BEAT_INTERVAL).
+    fn start(&self, inbox: StoreInbox);
+
+    /// Tries once to reach the store on `machine`, and later reports that the link is up or down.
+    ///
+    /// # Errors
+    /// If the attempt cannot even begin. It is then not reported.
+    fn dial(&self, link: StoreLinkId, machine: PublicKey) -> io::Result<()>;
+
+    /// Sends a message, or else later reports that the link is down. The disk bounds what is under way.
+    fn send(&self, link: StoreLinkId, message: ToStore);
+
+    /// Closes a link or gives up an attempt, after what has been sent if that costs no wait.
+    fn hang_up(&self, link: StoreLinkId);
+
+    /// The instance has ended, and has hung up every link. Wipe any keys.
+    fn stop(&self) {}
+}
+
+/// The disk of a volume whose manifest has copies. Give it to [`Volume::open`](crate::Volume::open) or
+/// [`Standby::start`](crate::Standby::start). Such a standby holds no data, and takes over by itself once most
+/// stores miss the owner.
+pub struct CopiesDisk(Arc<SharedCopies>);
+
+struct SharedCopies {
+    state: Mutex<CopiesState>,
+    network: Box<dyn StoreNetwork>,
+    volume: OnceLock<Inbox>,
+    timeout: Duration,
+}
+
+struct CopiesState {
+    core: CopiesCore,
+    /// By lane.
+    completions: [Option<Completion>; 3],
+    readers: BTreeMap<BlockTicket, SyncSender<io::Result<Vec<u8>>>>,
+    /// What the volume has yet to be told, which takes its lock.
+    due: VecDeque<DueToVolume>,
+    /// Some thread is telling it. Each answer can bring the next operation, so that must be a loop.
+    is_telling: bool,
+}
+
+enum DueToVolume {
+    Done(Completion, DiskResult),
+    Word(StoresWord),
+}
+
+impl CopiesDisk {
+    /// It dials the stores once the volume is opened. A read of a block fails after `options.timeout`.
+    ///
+    /// # Errors
+    /// [`Error::BadLaunch`] if the launch's manifest has no copies.
+    pub fn new(
+        credentials: &Credentials,
+        network: impl StoreNetwork,
+        options: Options,
+    ) -> Result<Self, Error> {
+        let volume = CopiedVolume::of_launch(credentials)
+            .ok_or_else(|| Error::BadLaunch("the manifest names no group of stores".into()))?;
+        let state = Mutex::new(CopiesState {
+            core: CopiesCore::new(&volume, credentials.identity().machine),
+            completions: Default::default(),
+            readers: BTreeMap::new(),
+            due: VecDeque::new(),
+            is_telling: false,
+        });
+        let (network, timeout) = (Box::new(network), options.timeout);
+        Ok(Self(Arc::new(SharedCopies { state, network, volume: OnceLock::new(), timeout })))
+    }
+}
+
+impl SharedCopies {
+    fn lock(&self) -> MutexGuard<'_, CopiesState> {
+        self.state.lock().expect("nothing panics while it holds the copies' state")
+    }
+
+    /// Carries out all that the core asks for, short of telling the volume.
+    fn carry_out(&self, state: &mut CopiesState) {
+        while let Some(output) = state.core.next_output() {
+            match output {
+                CopiesOutput::Send(link, message) => self.network.send(link, message),
+                CopiesOutput::Dial(link, machine) => {
+                    if self.network.dial(link, machine).is_err() {
+                        state.core.link_down(link);
+                    }
+                }
+                CopiesOutput::HangUp(link) => self.network.hang_up(link),
+                CopiesOutput::Done(lane, result) => {
+                    let done = state.completions[lane as usize].take();
+                    state.due.push_back(DueToVolume::Done(done.expect("it was submitted"), result));
+                }
+                CopiesOutput::Word(word) => state.due.push_back(DueToVolume::Word(word)),
+                CopiesOutput::Block(ticket, result) => {
+                    state.readers.remove(&ticket).map(|reader| reader.try_send(result));
+                }
+                CopiesOutput::Refused(machine, why) => {
+                    tell_host(format_args!("the store on machine {machine:.16} refuses: {why}"));
+                }
+            }
+        }
+    }
+
+    fn step(&self, input: impl FnOnce(&mut CopiesState)) {
+        let mut state = self.lock();
+        input(&mut state);
+        self.carry_out(&mut state);
+        if std::mem::replace(&mut state.is_telling, true) {
+            return;
+        }
+        while let Some(due) = state.due.pop_front() {
+            drop(state);
+            match due {
+                DueToVolume::Done(done, result) => done.finish(result),
+                DueToVolume::Word(word) => {
+                    self.volume.get().iter().for_each(|it| it.hear_stores(word))
+                }
+            }
+            state = self.lock();
+        }
+        state.is_telling = false;
+    }
+}
+
+impl Disk for CopiesDisk {
+    fn attach(&self, volume: Inbox) {
+        self.0.volume.get_or_init(|| volume);
+        self.0.step(|_| self.0.network.start(StoreInbox(Arc::downgrade(&self.0))));
+    }
+
+    fn submit(&self, op: DiskOp, done: Completion) {
+        self.0.step(|state| {
+            let lane = done.lane;
+            state.completions[lane as usize] = Some(done);
+            state.core.submit(lane, op);
+        });
+    }
+
+    fn note(&self, news: News) {
+        let mut state = self.0.lock();
+        state.core.note(news);
+        self.0.carry_out(&mut state);
+        if news == News::Ended {
+            self.0.network.stop();
+        }
+    }
+
+    fn writes_have_begun_to_wait(&self) {
+        self.0.step(|_| {});
+    }
+
+    fn room(&self) -> u64 {
+        self.0.lock().core.room()
+    }
+
+    fn read_block(
+        &self,
+        file: FileName,
+        offset: u32,
+        length: u32,
+        hash: Hash,
+    ) -> io::Result<Vec<u8>> {
+        let (started, (reader, answer)) = (Instant::now(), mpsc::sync_channel(1));
+        let mut patience = HEDGE_AFTER + HEDGE_AFTER_A_BYTE * length;
+        let mut state = self.0.lock();
+        let ticket = state.core.read_block(file, offset, length, hash);
+        state.readers.insert(ticket, reader);
+        loop {
+            self.0.carry_out(&mut state);
+            drop(state);
+            let left = self.0.timeout.saturating_sub(started.elapsed());
+            if let Ok(result) = answer.recv_timeout(patience.min(left)) {
+                return result;
+            }
+            state = self.0.lock();
+            if left <= patience {
+                state.readers.remove(&ticket);
+                return Err(state.core.give_up(ticket));
+            }
+            state.core.hedge(ticket);
+            patience *= 2;
+        }
+    }
+}
+
+impl Drop for CopiesDisk {
+    fn drop(&mut self) {
+        self.note(News::Ended);
+    }
+}
+
+/// Where a [`StoreNetwork`] delivers. The volume's next steps run on the calling thread. It does not keep
+/// the volume alive, and ignores whatever concerns a link that has ended.
+#[derive(Clone)]
+pub struct StoreInbox(Weak<SharedCopies>);
+
+impl StoreInbox {
+    fn step(&self, input: impl FnOnce(&mut CopiesCore)) {
+        if let Some(shared) = self.0.upgrade() {
+            shared.step(|state| input(&mut state.core));
+        }
+    }
+
+    /// The store at the far end has been attested.
+    pub fn link_up(&self, link: StoreLinkId) {
+        self.step(|core| core.link_up(link));
+    }
+
+    /// The link has broken, or could not be made.
+    pub fn link_down(&self, link: StoreLinkId) {
+        self.step(|core| core.link_down(link));
+    }
+
+    /// Takes the link's next message.
+    pub fn receive(&self, link: StoreLinkId, message: FromStore) {
+        self.step(|core| core.receive(link, message));
+    }
+
+    /// Sends the owner's beat. A standby takes over if these stop, so use a thread that nothing holds up.
+    pub fn tick(&self) {
+        self.step(CopiesCore::tick);
+    }
+}

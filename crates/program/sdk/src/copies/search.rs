@@ -1,0 +1,164 @@
+//! A boot's search for one head among the stores.
+//!
+//! Each file is fetched from every store that has given a receipt, and the first right copy wins. So one
+//! store's junk or silence costs no time, and needs no timer. The search ends well only once two zones have
+//! given receipts, since a launch that could not write must not fence an owner that can.
+
+use super::boot_files::CheckedFiles;
+use super::links::{GroupLinks, LinkUse, StoreLinkId, StoreSet};
+use super::range::RangeRead;
+use crate::disk::DiskReply;
+use crate::{Error, Refusal, Stall};
+use bytes::Bytes;
+use std::collections::BTreeMap;
+use tallyguard_copies::{FromStore, Shortfall, ToStore};
+use tallyguard_layout::{Listed, counter_of};
+use tallyguard_protocol::ids::Digest;
+use tallyguard_protocol::planted::Bug;
+
+pub(super) struct HeadSearch {
+    head: Digest,
+    /// What each store has said on its present link.
+    standings: BTreeMap<u8, StoreStanding>,
+    fetches: Vec<(Listed, RangeRead)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum StoreStanding {
+    /// It has given a receipt, and says that the head's record ends this log.
+    Holds(Option<Listed>),
+    /// It has given a receipt, and then wrong bytes.
+    Spoiled,
+    Lacks(Shortfall),
+}
+
+impl HeadSearch {
+    pub fn start(head: Digest, files: &mut CheckedFiles, links: &mut GroupLinks) -> Self {
+        files.aim_at(head);
+        links.tell(links.all(), &ToStore::Ask { head });
+        Self { head, standings: BTreeMap::new(), fetches: Vec::new() }
+    }
+
+    pub fn link_up(&self, link: StoreLinkId, links: &mut GroupLinks) {
+        links.send(link, ToStore::Ask { head: self.head });
+    }
+
+    pub fn link_down(&mut self, link: StoreLinkId) {
+        self.standings.remove(&link.store);
+        self.fetches.retain(|fetch| fetch.1.link != link);
+    }
+
+    pub fn hear(&mut self, store: u8, message: &FromStore) {
+        let standing = match *message {
+            FromStore::Receipt { digest, log } if digest == self.head => StoreStanding::Holds(log),
+            FromStore::Lacks { digest, why } if digest == self.head => StoreStanding::Lacks(why),
+            _ => return,
+        };
+        self.standings.insert(store, standing);
+    }
+
+    pub fn hear_bytes(
+        &mut self,
+        link: StoreLinkId,
+        id: u64,
+        bytes: &mut Bytes,
+        links: &mut GroupLinks,
+    ) {
+        let on_it = self.fetches.iter_mut().filter(|fetch| fetch.1.link == link);
+        on_it.for_each(|fetch| fetch.1.hear(id, bytes, links));
+    }
+
+    fn those(&self, is_in: impl Fn(StoreStanding) -> bool) -> StoreSet {
+        self.standings.iter().filter(|it| is_in(*it.1)).map(|it| *it.0).collect()
+    }
+
+    fn lacking(&self, why: Shortfall) -> StoreSet {
+        self.those(|standing| standing == StoreStanding::Lacks(why))
+    }
+
+    /// Checks what has come, and fetches what is next. Returns the answer to the listing, once there is one.
+    pub fn drive(&mut self, files: &mut CheckedFiles, links: &mut GroupLinks) -> Option<DiskReply> {
+        self.fetch(files, links);
+        while let Some(at) = self.fetches.iter().position(|fetch| fetch.1.has_ended()) {
+            let (wanted, read) = self.fetches.swap_remove(at);
+            let link = read.link;
+            if read.into_bytes().is_some_and(|bytes| files.take(links.volume, wanted, bytes)) {
+                self.fetches.clear();
+            } else {
+                self.standings.insert(link.store, StoreStanding::Spoiled);
+                links.suspect(link, wanted.file);
+            }
+            self.fetch(files, links);
+        }
+        let vouchers = self.those(|standing| !matches!(standing, StoreStanding::Lacks(_)));
+        let is_vouched_for = links.span_two_zones(vouchers)
+            || Bug::BootNeedsOneReceipt.is_planted() && !vouchers.is_empty();
+        if let Some(needs) = files.whole().filter(|_| is_vouched_for) {
+            return Some(DiskReply::Files(needs.files().map(|listed| listed.file).collect()));
+        }
+        let have_all_spoken = links.linked().without(self.those(|_| true)).is_empty();
+        self.is_passed().filter(|_| have_all_spoken).map(DiskReply::Lacking)
+    }
+
+    fn fetch(&mut self, files: &CheckedFiles, links: &mut GroupLinks) {
+        for (&store, standing) in self.standings.iter_mut().filter(|_| files.whole().is_none()) {
+            let (StoreStanding::Holds(log), Some(link)) =
+                (*standing, links.link(store, LinkUse::Main))
+            else {
+                continue;
+            };
+            match files.wanted(log) {
+                _ if self.fetches.iter().any(|fetch| fetch.1.link == link) => {}
+                Some(wanted) => {
+                    let read = RangeRead::start(link, wanted.file, files.range_of(wanted), links);
+                    self.fetches.push((wanted, read));
+                }
+                None => *standing = StoreStanding::Spoiled,
+            }
+        }
+    }
+
+    /// The owner has written since, so a later head may fare better. What is on its way is of use for that too.
+    fn is_passed(&self) -> Option<Error> {
+        let is_passed = !self.lacking(Shortfall::Passed).is_empty() && self.fetches.is_empty();
+        is_passed.then_some(Error::Unavailable(Stall::Contested))
+    }
+
+    /// Why the head will not be found, if the stores' answers show that. Until they do, the boot waits, and
+    /// ends `unavailable`: a store that is silent or mending may have it.
+    pub fn failure(&self, links: &GroupLinks) -> Option<Error> {
+        use Shortfall::{Behind, Damaged, Frozen, Nothing, Spare};
+        let without = self.those(|standing| {
+            matches!(
+                standing,
+                StoreStanding::Spoiled
+                    | StoreStanding::Lacks(Nothing | Behind | Damaged | Frozen | Spare)
+            )
+        });
+        let awaited =
+            if Bug::SilentStoreLacksTheHead.is_planted() { links.linked() } else { links.all() };
+        let none_has_it = awaited.without(without).is_empty() && !without.is_empty();
+        let (frozen, head) = (self.lacking(Frozen), counter_of(self.head));
+        let is_damaged = |it| matches!(it, StoreStanding::Spoiled | StoreStanding::Lacks(Damaged));
+        Some(if links.span_two_zones(frozen) || none_has_it && !frozen.is_empty() {
+            Refusal::MeshBehind.because(format_args!(
+                "the stores' files prove a later ack than write {head}, which is the mesh's last: the \
+                 mesh has lost writes, as after a recovery from old logs. Keep the stores' disks as they are"
+            ))
+        } else if !none_has_it {
+            return self.is_passed();
+        } else if !self.those(is_damaged).is_empty() {
+            Refusal::Corrupt.because(format_args!(
+                "no store of the volume's group has a sound copy of write {head}, which the mesh has acked"
+            ))
+        } else if !self.lacking(Behind).is_empty() {
+            Refusal::Stale.because(format_args!(
+                "the mesh has acked write {head}, but the stores of the volume's group have only older copies"
+            ))
+        } else {
+            Refusal::Missing.because(
+                "the mesh knows this volume, but no store of its group has any of its files",
+            )
+        })
+    }
+}

@@ -1,0 +1,170 @@
+//! A launch's attested TCP links of one use, one to each store of its group. Whoever polls serves them.
+
+use super::tell_host;
+use crate::copies::{StoreInbox, StoreLinkId};
+use mio::event::Event;
+use mio::net::TcpStream;
+use mio::{Registry, Token};
+use rustix::net::sockopt;
+use smallvec::SmallVec;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Mutex, MutexGuard, OnceLock};
+use std::time::Duration;
+use tallyguard_copies::{FromStore, StoreMessage, ToStore};
+use tallyguard_io::{Socket, refuse_self_connection};
+use tallyguard_protocol::store_link::{LinkError, StoreLink};
+
+const MOST_STORES: usize = 6;
+/// A link ends once the store's machine has taken no byte for this long. TCP doubles its pause between
+/// attempts, so by itself it would sleep on long after an outage.
+const SILENCE_LIMIT_MS: u32 = 3000;
+/// A standby sends nothing, so only this shows it that a store's machine has gone.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const READ_SIZE: usize = 64 << 10;
+
+pub(super) struct StoreSockets {
+    registry: Registry,
+    pub inbox: OnceLock<StoreInbox>,
+    slots: [Mutex<SocketSlot>; MOST_STORES],
+    /// No token is used twice, so an old socket's event never reaches a new one. The lowest are left to the poller.
+    dialled: AtomicUsize,
+    /// It is held while a socket is read.
+    buffer: Mutex<Box<[u8]>>,
+}
+
+#[derive(Default)]
+struct SocketSlot {
+    open: Option<StoreSocket>,
+    /// The last that the host was told of.
+    complaint: Option<LinkError>,
+}
+
+struct StoreSocket {
+    link: StoreLinkId,
+    address: SocketAddr,
+    token: Token,
+    socket: Socket,
+    cipher: StoreLink,
+}
+
+/// What one read of a socket has brought.
+#[derive(Default)]
+struct SocketNews {
+    is_newly_up: bool,
+    messages: SmallVec<[FromStore; 2]>,
+    has_ended: bool,
+}
+
+impl StoreSockets {
+    pub const FIRST_TOKEN: Token = Token(MOST_STORES);
+
+    pub fn new(registry: Registry) -> Self {
+        let (inbox, slots) = Default::default();
+        let (dialled, buffer) = (AtomicUsize::new(1), Mutex::new(vec![0; READ_SIZE].into()));
+        Self { registry, inbox, slots, dialled, buffer }
+    }
+
+    fn slot(&self, store: usize) -> MutexGuard<'_, SocketSlot> {
+        self.slots[store].lock().expect("nothing panics while it holds a socket")
+    }
+
+    pub fn dial(
+        &self,
+        link: StoreLinkId,
+        address: SocketAddr,
+        cipher: StoreLink,
+    ) -> io::Result<()> {
+        let stream = refuse_self_connection(TcpStream::connect(address)?, address)?;
+        stream.set_nodelay(true)?;
+        sockopt::set_tcp_user_timeout(&stream, SILENCE_LIMIT_MS)?;
+        sockopt::set_socket_keepalive(&stream, true)?;
+        sockopt::set_tcp_keepidle(&stream, PROBE_INTERVAL)?;
+        sockopt::set_tcp_keepintvl(&stream, PROBE_INTERVAL)?;
+        let token =
+            Token(self.dialled.fetch_add(1, Ordering::Relaxed) * MOST_STORES + link.store());
+        // The first event says that it has connected, and must find the socket in its place.
+        let mut slot = self.slot(link.store());
+        let socket = Socket::new(stream, &self.registry, token)?;
+        slot.open = Some(StoreSocket { link, address, token, socket, cipher });
+        Ok(())
+    }
+
+    pub fn send(&self, link: StoreLinkId, message: &ToStore) {
+        if let Some(open) = self.slot(link.store()).open.as_mut().filter(|it| it.link == link) {
+            open.cipher.send(&message.encode());
+            open.flush();
+        }
+    }
+
+    pub fn hang_up(&self, link: StoreLinkId) {
+        self.slot(link.store()).open.take_if(|open| open.link == link);
+    }
+
+    /// Only one thread at a time may call this, or a link's messages could change places.
+    pub fn serve(&self, event: &Event) {
+        let (store, Some(inbox)) = (event.token().0 % MOST_STORES, self.inbox.get()) else {
+            return;
+        };
+        let mut event = Some(event);
+        let token = event.map(Event::token);
+        loop {
+            let mut slot = self.slot(store);
+            let SocketSlot { open, complaint } = &mut *slot;
+            let Some(socket) = open.as_mut().filter(|it| Some(it.token) == token) else { return };
+            event.take().into_iter().for_each(|event| socket.socket.note(event));
+            let mut news = SocketNews::default();
+            let read = socket.read(&mut self.buffer.lock().expect("no read panics"), &mut news);
+            if let Err(error) = read
+                && complaint.replace(error.clone()).as_ref() != Some(&error)
+            {
+                tell_host(format_args!("no link to the store at {}: {error}", socket.address));
+            }
+            socket.flush();
+            let (link, has_more) = (socket.link, socket.socket.is_readable());
+            open.take_if(|_| news.has_ended);
+            // The inbox may send.
+            drop(slot);
+            if news.is_newly_up {
+                inbox.link_up(link);
+            }
+            news.messages.into_iter().for_each(|message| inbox.receive(link, message));
+            if news.has_ended {
+                return inbox.link_down(link);
+            } else if !has_more {
+                return;
+            }
+        }
+    }
+}
+
+impl StoreSocket {
+    /// If the socket has broken, its reader finds out.
+    fn flush(&mut self) {
+        let output = self.cipher.take_output();
+        if self.socket.unsent.is_empty() {
+            self.socket.unsent = output;
+        } else {
+            self.socket.unsent.extend(output);
+        }
+        self.socket.flush().ok();
+    }
+
+    /// Fails if the far end has sent what no honest store does.
+    fn read(&mut self, buffer: &mut [u8], news: &mut SocketNews) -> Result<(), LinkError> {
+        if !self.socket.is_readable() {
+            return Ok(());
+        }
+        news.has_ended = true;
+        let Ok(length) = self.socket.read(buffer) else { return Ok(()) };
+        let was_up = self.cipher.peer().is_some();
+        self.cipher.receive(&buffer[..length])?;
+        news.is_newly_up = !was_up && self.cipher.peer().is_some();
+        while let Some(message) = self.cipher.next_message() {
+            news.messages.push(FromStore::decode(&message)?);
+        }
+        news.has_ended = false;
+        Ok(())
+    }
+}

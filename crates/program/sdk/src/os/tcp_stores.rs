@@ -1,0 +1,188 @@
+//! The real network between a launch and its stores.
+//!
+//! The main links share the poll of the [`TcpLink`] to the agent. So a caller that blocks sends its record,
+//! reads the receipts, sends the advance and reads the ack, and no other thread wakes. The bulk links get a
+//! thread when they are first needed, since sealing a large piece would hold up a record. The beats have
+//! one too, since the others can wait for the volume's lock.
+
+use super::store_sockets::StoreSockets;
+use super::tcp_link::check_poll;
+use super::{TcpLink, with_signals_blocked};
+use crate::copies::{BEAT_INTERVAL, LinkUse, StoreInbox, StoreLinkId, StoreNetwork, ToStore};
+use mio::{Events, Poll, Token, Waker};
+use std::io;
+use std::net::SocketAddr;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, TryRecvError};
+use std::sync::{Arc, Mutex, MutexGuard};
+use tallyguard_protocol::ids::PublicKey;
+use tallyguard_protocol::keys::Secret;
+use tallyguard_protocol::store_link::StoreLink;
+use tallyguard_protocol::store_settings::StoreAddresses;
+use tallyguard_protocol::token::Credentials;
+
+const WAKE: Token = Token(0);
+
+/// One launch's attested links to the stores of its group, over TCP.
+pub struct TcpStores {
+    addresses: StoreAddresses,
+    main: Arc<StoreSockets>,
+    /// None once the instance has ended.
+    running: Mutex<Option<RunningStores>>,
+}
+
+struct RunningStores {
+    credentials: Credentials,
+    /// The beats' thread waits for its inbox, and ends when this is dropped.
+    beats: Sender<StoreInbox>,
+    bulk: Option<BulkThread>,
+}
+
+struct BulkThread {
+    /// None only while this is dropped.
+    orders: Option<Sender<BulkOrder>>,
+    waker: Arc<Waker>,
+}
+
+enum BulkOrder {
+    Dial(StoreLinkId, SocketAddr, StoreLink),
+    Send(StoreLinkId, ToStore),
+    HangUp(StoreLinkId),
+}
+
+impl TcpStores {
+    /// `link` must be the same volume's, and have no other stores. An address can only slow the volume,
+    /// since each link proves who listens there.
+    ///
+    /// # Errors
+    /// Fails if the operating system gives no thread or descriptor.
+    pub fn beside(
+        link: &TcpLink,
+        credentials: &Credentials,
+        addresses: StoreAddresses,
+    ) -> io::Result<Self> {
+        let (beats, inboxes) = mpsc::channel::<StoreInbox>();
+        let beat = move || {
+            let Ok(inbox) = inboxes.recv() else { return };
+            while let Err(RecvTimeoutError::Timeout) = inboxes.recv_timeout(BEAT_INTERVAL) {
+                inbox.tick();
+            }
+        };
+        with_signals_blocked(|| tallyguard_io::spawn("volume-beats", beat))?;
+        let credentials = Credentials {
+            token: credentials.token.clone(),
+            launch_key: credentials.launch_key.clone(),
+            // A link has no use for the volume's.
+            sealing_key: Secret::from_bytes([0; 32]),
+        };
+        let running = RunningStores { credentials, beats, bulk: None };
+        Ok(Self { addresses, main: link.share_poll()?, running: Mutex::new(Some(running)) })
+    }
+
+    fn running(&self) -> MutexGuard<'_, Option<RunningStores>> {
+        self.running.lock().expect("nothing panics while it holds the links' threads")
+    }
+
+    fn order(&self, order: BulkOrder) {
+        if let Some(RunningStores { bulk: Some(bulk), .. }) = &*self.running() {
+            bulk.order(order);
+        }
+    }
+}
+
+impl StoreNetwork for TcpStores {
+    fn start(&self, inbox: StoreInbox) {
+        self.main.inbox.get_or_init(|| inbox.clone());
+        self.running().as_ref().map(|running| running.beats.send(inbox));
+    }
+
+    fn dial(&self, link: StoreLinkId, machine: PublicKey) -> io::Result<()> {
+        let address = *self.addresses.0.get(&machine).ok_or(io::ErrorKind::NotFound)?;
+        let mut running = self.running();
+        let running = running.as_mut().ok_or(io::ErrorKind::NotConnected)?;
+        let cipher = StoreLink::dial(&running.credentials, machine);
+        let bulk = match (link.purpose, &mut running.bulk) {
+            (LinkUse::Main, _) => return self.main.dial(link, address, cipher),
+            (LinkUse::Bulk, Some(bulk)) => bulk,
+            (LinkUse::Bulk, none) => {
+                let inbox = self.main.inbox.get().expect("a network is started before it dials");
+                none.insert(BulkThread::spawn(inbox.clone())?)
+            }
+        };
+        bulk.order(BulkOrder::Dial(link, address, cipher));
+        Ok(())
+    }
+
+    fn send(&self, link: StoreLinkId, message: ToStore) {
+        match link.purpose {
+            LinkUse::Main => self.main.send(link, &message),
+            LinkUse::Bulk => self.order(BulkOrder::Send(link, message)),
+        }
+    }
+
+    fn hang_up(&self, link: StoreLinkId) {
+        match link.purpose {
+            LinkUse::Main => self.main.hang_up(link),
+            LinkUse::Bulk => self.order(BulkOrder::HangUp(link)),
+        }
+    }
+
+    fn stop(&self) {
+        *self.running() = None;
+    }
+}
+
+impl BulkThread {
+    fn spawn(inbox: StoreInbox) -> io::Result<Self> {
+        let (poll, (orders, given)) = (Poll::new()?, mpsc::channel());
+        let waker = Arc::new(Waker::new(poll.registry(), WAKE)?);
+        let sockets = StoreSockets::new(poll.registry().try_clone()?);
+        sockets.inbox.get_or_init(|| inbox.clone());
+        // A poll forgets the last wake of a waker that has been closed.
+        let kept_open = waker.clone();
+        let run = move || {
+            serve_bulk(poll, &sockets, &inbox, &given);
+            drop(kept_open);
+        };
+        with_signals_blocked(|| tallyguard_io::spawn("volume-bulk", run))?;
+        Ok(Self { orders: Some(orders), waker })
+    }
+
+    fn order(&self, order: BulkOrder) {
+        if let Some(orders) = &self.orders {
+            orders.send(order).ok();
+        }
+        self.waker.wake().expect("an open eventfd can be written");
+    }
+}
+
+impl Drop for BulkThread {
+    fn drop(&mut self) {
+        self.orders = None;
+        self.waker.wake().expect("an open eventfd can be written");
+    }
+}
+
+fn serve_bulk(
+    mut poll: Poll,
+    sockets: &StoreSockets,
+    inbox: &StoreInbox,
+    orders: &Receiver<BulkOrder>,
+) {
+    let mut events = Events::with_capacity(8);
+    loop {
+        match orders.try_recv() {
+            Ok(BulkOrder::Dial(link, address, cipher)) => {
+                if sockets.dial(link, address, cipher).is_err() {
+                    inbox.link_down(link);
+                }
+            }
+            Ok(BulkOrder::Send(link, message)) => sockets.send(link, &message),
+            Ok(BulkOrder::HangUp(link)) => sockets.hang_up(link),
+            Err(TryRecvError::Empty) => {
+                check_poll(poll.poll(&mut events, None));
+                events.iter().filter(|it| it.token() != WAKE).for_each(|it| sockets.serve(it));
+            }
+            Err(TryRecvError::Disconnected) => return,
+        }
+    }
+}
