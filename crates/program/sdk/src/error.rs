@@ -76,6 +76,10 @@ pub enum Error {
     /// Mend the caller or the host's settings, and launch again. No volume was opened.
     #[error("{0}")]
     BadLaunch(String),
+    /// Tell a person. A block of a large volume could not be read, or was not the block that the head names.
+    /// The volume goes on, and so do calls that need no such block.
+    #[error("{0}")]
+    Unreadable(IoFailure),
     /// Mend the host, and launch again. This instance has ended.
     #[error("{0}")]
     Io(IoFailure),
@@ -87,6 +91,12 @@ pub enum Error {
 pub struct IoFailure {
     kind: io::ErrorKind,
     message: String,
+}
+
+/// Whether a failed read says that the file is not what was written, and so that no retry will help.
+pub(crate) fn shows_damage(kind: io::ErrorKind) -> bool {
+    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+    matches!(kind, InvalidData | NotFound | UnexpectedEof)
 }
 
 impl From<io::Error> for Error {
@@ -186,7 +196,7 @@ pub enum Refusal {
 #[serde(rename_all = "snake_case")]
 #[non_exhaustive]
 pub enum Code {
-    /// [`Error::Io`].
+    /// [`Error::Io`], or [`Error::Unreadable`] if the disk failed.
     Io,
     /// [`Error::TooLarge`] or [`Error::TooManyFiles`].
     TooLarge,
@@ -202,7 +212,7 @@ pub enum Code {
     Stale,
     /// The alarm [`Refusal::Forked`].
     Forked,
-    /// The alarm [`Refusal::Corrupt`].
+    /// The alarm [`Refusal::Corrupt`], or [`Error::Unreadable`] if a file is damaged.
     Corrupt,
     /// The alarm [`Refusal::Destroyed`].
     Destroyed,
@@ -236,7 +246,8 @@ impl Error {
             Self::BadRequest(_) | Self::Closed | Self::DroppedWrite | Self::BadLaunch(_) => {
                 Code::BadRequest
             }
-            Self::Io(_) => Code::Io,
+            Self::Unreadable(failure) if shows_damage(failure.kind) => Code::Corrupt,
+            Self::Io(_) | Self::Unreadable(_) => Code::Io,
         }
     }
 
@@ -254,7 +265,7 @@ impl Error {
     pub fn is_fatal(&self) -> bool {
         match self {
             Self::InDoubt(cause) | Self::RolledBack(cause) => cause.is_fatal(),
-            Self::Unavailable(_) | Self::BadRequest(_) => false,
+            Self::Unavailable(_) | Self::BadRequest(_) | Self::Unreadable(_) => false,
             Self::TooLarge { .. } | Self::TooManyFiles { .. } => false,
             _ => true,
         }
@@ -264,7 +275,7 @@ impl Error {
     pub fn io_kind(&self) -> Option<io::ErrorKind> {
         match self {
             Self::InDoubt(cause) | Self::RolledBack(cause) => cause.io_kind(),
-            Self::Io(failure) => Some(failure.kind),
+            Self::Io(failure) | Self::Unreadable(failure) => Some(failure.kind),
             _ => None,
         }
     }
@@ -285,6 +296,10 @@ impl Error {
 
     pub(crate) fn wrong_disk_reply() -> Self {
         io::Error::other("the volume's disk answered what was not asked").into()
+    }
+
+    pub(crate) fn unreadable(what: impl fmt::Display, error: &io::Error) -> Self {
+        Self::Unreadable(IoFailure { kind: error.kind(), message: format!("{what}: {error}") })
     }
 
     pub(crate) fn disk(error: io::Error) -> Self {

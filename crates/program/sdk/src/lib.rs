@@ -52,7 +52,10 @@ mod pending;
 mod process;
 mod recovery_watch;
 mod scan;
+#[allow(dead_code, unused_imports)]
+mod segment;
 mod standby;
+#[allow(dead_code)]
 mod store;
 #[cfg(feature = "testbed")]
 pub mod testbed;
@@ -79,6 +82,7 @@ pub use os::{
 pub use pending::{CallWatch, Pending, writes_of_this_thread};
 pub use process::check_process;
 pub use scan::{KeyRange, ScanPage};
+pub use segment::{BlockSource, ReadFailure, SegmentSizes};
 pub use standby::{Standby, StandbyControl};
 pub use transaction::{Committed, Transaction, View};
 pub use unlocked::UnlockedTransaction;

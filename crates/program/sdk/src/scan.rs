@@ -87,16 +87,18 @@ impl ScanPage {
     }
 
     fn within(store: &Store, range: KeyRange, max_bytes: usize) -> Self {
-        let pages = store.pages_from(range.start());
-        let pages = &pages[..pages.partition_point(|page| range.ends_after(page.first_key()))];
+        let mut rest =
+            store.pages_from(range.start()).take_while(|it| range.ends_after(it.first_key()));
         // The first may hold no key of the range, and a page is empty only at the range's end.
-        let (mut count, mut bytes) = (pages.len().min(1), 0);
-        while count < pages.len() && bytes < max_bytes {
-            bytes += pages[count].bytes().len();
-            count += 1;
+        let (mut pages, mut bytes) = (Vec::from_iter(rest.next().cloned()), 0);
+        while bytes < max_bytes
+            && let Some(page) = rest.next()
+        {
+            bytes += page.bytes().len();
+            pages.push(page.clone());
         }
-        let next = pages.get(count).map(|page| page.first_key().to_vec());
-        Self { pages: pages[..count].to_vec(), range, next }
+        let next = rest.next().map(|page| page.first_key().to_vec());
+        Self { pages, range: range.clone(), next }
     }
 
     /// Leaves all but the first `limit` keys to the next page.

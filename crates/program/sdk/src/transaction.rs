@@ -77,7 +77,7 @@ impl<'a> View<'a> {
     pub fn get(&self, key: impl AsRef<[u8]>) -> Option<&[u8]> {
         match self.changes.writes.get(key.as_ref()) {
             Some(changed) => changed.as_ref().map(|value| &value[..]),
-            None => self.store.get(key.as_ref()),
+            None => self.store.peek(key.as_ref()).flatten(),
         }
     }
 
@@ -91,7 +91,7 @@ impl<'a> View<'a> {
 
     /// The keys in `range`, with their values, in byte order.
     pub fn range(&self, range: KeyRange) -> impl Iterator<Item = (&[u8], &[u8])> {
-        let stored = self.store.pages_from(range.start()).iter().flat_map(StorePage::entries);
+        let stored = self.store.pages_from(range.start()).flat_map(StorePage::entries);
         let changes = range.clone().select(self.changes.starting_at(range.start()));
         overlay(range.select(stored), changes).filter_map(|entry| Some((entry.key, entry.value?)))
     }
@@ -162,7 +162,7 @@ pub(crate) fn check_fit<'a>(
     let written = changes.clone().map(|entry| entry.encoded_len()).sum();
     limits::check("transaction", written, MAX_TRANSACTION)?;
     if store.live_bytes() + written > MAX_LIVE {
-        let replaced = |key| KeyChange { key, value: store.get(key) }.live_len();
+        let replaced = |key| KeyChange { key, value: store.peek(key).flatten() }.live_len();
         let freed: usize = changes.clone().map(|entry| replaced(entry.key)).sum();
         let live = changes.fold(store.live_bytes() - freed, |live, entry| live + entry.live_len());
         limits::check("volume", live, MAX_LIVE)?;

@@ -49,7 +49,7 @@ impl<'a> UnlockedTransaction<'a> {
                 self.copies.get(&hash).cloned()
             }
             None => {
-                let share = |view: &View<'_>| view.store.pages_from(key).first().cloned();
+                let share = |view: &View<'_>| view.store.pages_from(key).next().cloned();
                 self.driver.lock()?.instance.read_unconfirmed(share)?
             }
         };

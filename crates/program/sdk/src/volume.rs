@@ -267,7 +267,7 @@ impl Volume {
     /// # Errors
     /// Those of [`Self::read`].
     pub fn usage(&self) -> Pending<VolumeUsage> {
-        self.read(|view| VolumeUsage { keys: view.store.keys(), bytes: view.store.live_bytes() })
+        self.read(|view| view.store.usage())
     }
 
     /// Proves to a client that this program, and no clone, owned the volume after `challenge`

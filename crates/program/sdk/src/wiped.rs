@@ -6,6 +6,25 @@ use std::ops::{Deref, DerefMut};
 #[derive(Clone, Default)]
 pub(crate) struct Wiped(pub Vec<u8>);
 
+impl Wiped {
+    /// For appending `more` bytes. It never lets the allocator move, and so leak, the data.
+    pub fn with_room(&mut self, more: usize) -> &mut Vec<u8> {
+        if self.len() + more > self.capacity() {
+            let mut moved = Vec::with_capacity((self.len() + more).max(2 * self.capacity()));
+            moved.extend_from_slice(self);
+            *self = Self(moved);
+        }
+        self
+    }
+
+    /// Holds a copy of `bytes` from now on.
+    pub fn set_to(&mut self, bytes: &[u8]) {
+        self.fill(0);
+        self.clear();
+        self.with_room(bytes.len()).extend_from_slice(bytes);
+    }
+}
+
 impl Drop for Wiped {
     fn drop(&mut self) {
         self.0.fill(0);

@@ -72,19 +72,18 @@ impl<'a> Iterator for Entries<'a> {
     }
 }
 
-/// The entries of `stored` as they are after `changes`. Each must be in the order of its keys.
+/// The entries of `stored` as they are after `changes`, deletions included. Each must be in the order of its keys.
 pub(crate) fn overlay<'a>(
     stored: impl Iterator<Item = KeyChange<'a>>,
     changes: impl Iterator<Item = KeyChange<'a>>,
 ) -> impl Iterator<Item = KeyChange<'a>> {
     let (mut stored, mut changes) = (stored.peekable(), changes.peekable());
-    let merged = std::iter::from_fn(move || match (stored.peek(), changes.peek()) {
+    std::iter::from_fn(move || match (stored.peek(), changes.peek()) {
         (Some(old), Some(new)) => match old.key.cmp(new.key) {
             Ordering::Less => stored.next(),
             Ordering::Equal => stored.next().and(changes.next()),
             Ordering::Greater => changes.next(),
         },
         _ => stored.next().or_else(|| changes.next()),
-    });
-    merged.filter(|entry| entry.value.is_some())
+    })
 }

@@ -63,6 +63,10 @@ impl Cipher {
         self.key.open_beside(clear, number, sealed).ok_or(Damage::Unsealed)
     }
 
+    pub fn into_key(self) -> BlockCipher {
+        self.key
+    }
+
     fn next_number(&mut self) -> BlockNumber {
         self.blocks += 1;
         BlockNumber(self.blocks - 1, 0)

@@ -8,6 +8,7 @@ pub(crate) mod entry;
 pub(crate) mod file;
 pub(crate) mod reader;
 pub(crate) mod record;
+pub(crate) mod segment_key;
 mod version_3;
 pub(crate) mod writer;
 

@@ -20,7 +20,8 @@ impl DeletingWrite {
         let stored_len = |entry: KeyChange| entry.value.map_or(0, |_| entry.encoded_len());
         let (mut removed, mut added) = (0, 0);
         for entry in entries {
-            removed += stored_len(KeyChange { key: entry.key, value: store.get(entry.key) });
+            removed +=
+                stored_len(KeyChange { key: entry.key, value: store.peek(entry.key).flatten() });
             added += stored_len(entry);
         }
         (erases || added == 0 || added < removed)

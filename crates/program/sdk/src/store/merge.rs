@@ -1,8 +1,8 @@
-//! Applies many entries to a store in one pass over its pages, as a boot does with a log.
+//! Applies many entries to a table in one pass over its pages, as a boot does with a log.
 //! One at a time, each would wait on a dozen cache misses.
 
-use super::Store;
 use super::page::{Lead, PAGE_BYTES, StorePage, lead_of};
+use super::table::MemoryTable;
 use crate::format::entry::{Entries, KeyChange, overlay};
 use crate::wiped::Wiped;
 use std::cmp::Reverse;
@@ -75,12 +75,12 @@ impl Unmerged {
         places
     }
 
-    pub fn merge_into(self, store: &mut Store) {
+    pub(super) fn merge_into_table(self, table: &mut MemoryTable, keeps_deletions: bool) {
         let places = self.sorted();
-        if places.len() <= store.keys / KEYS_A_SEARCH {
-            return places.iter().for_each(|place| store.apply(self.entry(place)));
+        if places.len() <= table.entries / KEYS_A_SEARCH {
+            return places.iter().for_each(|place| table.apply(self.entry(place), keeps_deletions));
         }
-        let mut pages = std::mem::take(store).pages.into_iter().peekable();
+        let mut pages = std::mem::take(table).pages.into_pages().peekable();
         let (mut rest, mut run) = (&places[..], Wiped::default());
         while !rest.is_empty() || pages.peek().is_some() {
             let (mut page, next) = (pages.next(), pages.peek());
@@ -95,21 +95,22 @@ impl Unmerged {
                 is_unchanged && page.bytes().len() > PAGE_BYTES / 2
             };
             if let Some(page) = page.take_if(stays) {
-                store.take_run(&mut run);
-                store.append(page);
+                table.take_run(&mut run);
+                table.append(page);
             }
-            for entry in overlay(page.iter().flat_map(StorePage::entries), changes) {
+            let merged = overlay(page.iter().flat_map(StorePage::entries), changes);
+            for entry in merged.filter(|entry| keeps_deletions || entry.value.is_some()) {
                 entry.append_to(&mut run);
                 if run.len() >= RUN_BYTES {
-                    store.take_run(&mut run);
+                    table.take_run(&mut run);
                 }
             }
         }
-        store.restore(&run);
+        table.restore(&run);
     }
 }
 
-impl Store {
+impl MemoryTable {
     fn take_run(&mut self, run: &mut Wiped) {
         self.restore(run);
         run.fill(0);

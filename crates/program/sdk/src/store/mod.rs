@@ -1,197 +1,212 @@
-//! A volume's keys and values in memory: sorted entries, packed into shared pages.
+//! A volume's keys and values, in *layers*, of which the newest that has a key hides the others.
 //!
-//! A snapshot copies only pointers, a checkpoint is the pages end to end, and a volume
-//! takes little more memory than its data.
+//! Writes go to the *table*, in memory. A small volume has nothing else. A large one *freezes* its table now
+//! and then, and *spills* the frozen one to a run of [segments](crate::segment).
 
 mod merge;
 mod page;
+mod page_list;
+mod table;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use merge::Unmerged;
 pub(crate) use page::StorePage;
+pub(crate) use table::MemoryTable;
 
-use crate::format::entry::{self, Entries, KeyChange};
-use page::{PAGE_BYTES, lead_of, paginate};
-use std::sync::atomic::{AtomicU32, Ordering};
+use crate::format::Keys;
+use crate::format::entry::{HEADER_LEN, KeyChange};
+use crate::limits::VolumeUsage;
+use crate::segment::{
+    BuiltSegment, JobId, KeyBounds, MergedCursor, ReadFailure, RetiredSegment, Runs, SegmentJob,
+    SegmentReader, SegmentSizes, SortedPage,
+};
+use tallyguard_layout::FileName;
 
-/// A page below this size is joined with a neighbour, if both fit in one.
-const SPARSE_BYTES: usize = PAGE_BYTES / 4;
-
-#[derive(Default)]
+/// A clone is a snapshot, and takes constant time.
+#[derive(Clone, Default)]
 pub(crate) struct Store {
-    /// None of them is empty.
-    pages: Vec<StorePage>,
-    keys: usize,
-    live_bytes: usize,
-    /// Where recent searches ended. They are only guesses, so a write need not amend them.
-    recent_pages: [AtomicU32; 16],
+    table: MemoryTable,
+    /// Newest first.
+    frozen: Vec<MemoryTable>,
+    runs: Runs,
 }
 
+/// What a step of a spill or a merge has left over.
+pub(crate) struct Landed {
+    pub retired: Vec<RetiredSegment>,
+    /// The oldest frozen table, if the runs now have all of it. It takes long to wipe.
+    pub spilled: Option<MemoryTable>,
+}
+
+/// The table alone.
 impl Store {
     pub fn keys(&self) -> usize {
-        self.keys
+        self.table.entries - self.table.deletions
+    }
+
+    /// With its deletions.
+    pub fn table_entries(&self) -> usize {
+        self.table.entries
     }
 
     /// The sum of its keys and values.
     pub fn live_bytes(&self) -> usize {
-        self.live_bytes
+        self.table.live_bytes()
     }
 
     /// What its entries take in a checkpoint.
     pub fn encoded_bytes(&self) -> usize {
-        self.live_bytes + self.keys * entry::HEADER_LEN
+        self.table.encoded_bytes
     }
 
-    /// The only page that can hold `key`.
-    ///
-    /// Among keys with a long common prefix each step of a search misses the cache twice. So this
-    /// first tries the page that a similar key had, then the last page, where a load appends, and
-    /// then counts on from the former, which finds any of a database's numbered blocks.
-    fn page_for(&self, key: &[u8]) -> usize {
-        let (lead, later) = (lead_of(key), self.pages.get(1..).unwrap_or_default());
-        let starts_by = |page: &StorePage| page.starts_by(lead, key);
-        let is_right = |&at: &usize| {
-            let Some((before, after)) = later.split_at_checked(at) else { return false };
-            before.last().is_none_or(starts_by) && !after.first().is_some_and(starts_by)
-        };
-        let slot = key.len() + usize::from(key.last().copied().unwrap_or(0));
-        let recent = &self.recent_pages[slot % self.recent_pages.len()];
-        let near = recent.load(Ordering::Relaxed) as usize;
-        let counted = || near.checked_add_signed(self.pages.get(near)?.distance_to(lead, key)?);
-        let guess = [near, later.len()].into_iter().find(is_right);
-        let at = guess.or_else(|| counted().filter(is_right));
-        let at = at.unwrap_or_else(|| later.partition_point(starts_by));
-        recent.store(at as u32, Ordering::Relaxed);
-        at
-    }
-
-    pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
-        self.pages.get(self.page_for(key))?.get(key)
+    /// About how much of the runs its deletions hide, which only a spill and a merge can free.
+    pub fn hidden_bytes(&self) -> u64 {
+        match self.table.deletions as u64 {
+            0 => 0,
+            deletions => deletions.saturating_mul(self.runs.bytes_an_entry()),
+        }
     }
 
     /// The pages that can hold a key from `start` on.
-    pub fn pages_from(&self, start: &[u8]) -> &[StorePage] {
-        &self.pages[self.page_for(start)..]
+    pub fn pages_from(&self, start: &[u8]) -> impl Iterator<Item = &StorePage> + Clone + use<'_> {
+        self.table.pages.iter_from(self.table.page_for(start))
     }
 
     pub fn apply(&mut self, entry: KeyChange<'_>) {
-        if self.pages.is_empty() {
-            self.pages.push(StorePage::new(Vec::new()));
-        }
-        let at = self.page_for(entry.key);
-        if entry.encoded_len() > PAGE_BYTES && self.pages[at].ends_before(entry.key) {
-            // It would be split off at once, which would copy it and its neighbour twice more.
-            self.pages.insert(at + 1, StorePage::of(entry));
-            self.keys += 1;
-            self.live_bytes += entry.live_len();
-            return;
-        }
-        let replaced = self.pages[at].apply(entry);
-        self.keys =
-            self.keys + usize::from(entry.value.is_some()) - usize::from(replaced.is_some());
-        self.live_bytes = self.live_bytes + entry.live_len() - replaced.unwrap_or(0);
-        self.rebalance(at);
-    }
-
-    fn rebalance(&mut self, at: usize) {
-        let page = self.pages[at].bytes();
-        if page.is_empty() {
-            self.pages.remove(at);
-            self.join_with_previous(at);
-        } else if page.len() > PAGE_BYTES && Entries(page).nth(1).is_some() {
-            let parts: Vec<_> = paginate(page, PAGE_BYTES * 2 / 3).collect();
-            let end = at + parts.len();
-            self.pages.splice(at..=at, parts);
-            self.join_with_previous(end);
-            self.join_with_previous(at);
-        } else if page.len() < SPARSE_BYTES {
-            self.join_with_previous(at + 1);
-            self.join_with_previous(at);
-        }
-    }
-
-    fn join_with_previous(&mut self, at: usize) {
-        let Some([first, second]) = self.pages.get(at.saturating_sub(1)..=at) else { return };
-        let parts = [first.bytes(), second.bytes()];
-        let [first, second] = parts.map(<[u8]>::len);
-        if first.min(second) < SPARSE_BYTES && first + second <= PAGE_BYTES {
-            self.pages[at - 1] = StorePage::new(parts.concat());
-            self.pages.remove(at);
-        }
+        self.table.apply(entry, self.runs.is_layered());
     }
 
     /// The pages as they are now. Later writes copy a page before they change it.
     pub fn snapshot(&self) -> Vec<StorePage> {
-        self.pages.clone()
+        self.table.pages.iter_from(0).cloned().collect()
     }
 
     /// Adds a run of a snapshot's entries, all after those already here.
     pub fn restore(&mut self, run: &[u8]) {
-        paginate(run, PAGE_BYTES).for_each(|page| self.append(page));
-    }
-
-    fn append(&mut self, page: StorePage) {
-        for entry in page.entries() {
-            self.keys += 1;
-            self.live_bytes += entry.live_len();
-        }
-        self.pages.push(page);
+        self.table.restore(run);
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use std::collections::BTreeMap;
+impl Unmerged {
+    pub fn merge_into(self, store: &mut Store) {
+        self.merge_into_table(&mut store.table, store.runs.is_layered());
+    }
+}
 
-    #[test]
-    fn memory_follows_the_live_data_as_values_are_shortened_and_keys_deleted() {
-        const KEYS: u32 = 4000;
-        /// A page's pointer and its allocations' headers.
-        const PAGE_COST: usize = 96;
-        let set = |store: &mut Store, key: u32, length: Option<usize>| {
-            let value = length.map(|length| vec![0; length]);
-            store.apply(KeyChange { key: &key.to_be_bytes(), value: value.as_deref() });
-        };
-        let orders: [fn(u32) -> u32; 3] = [|n| n, |n| KEYS - 1 - n, |n| n * 1237 % KEYS];
-        for (order, long) in orders.iter().flat_map(|it| [100, 3000, 8000, 20_000].map(|n| (it, n)))
-        {
-            let mut stores: [Store; 3] = Default::default();
-            let [at_once, later, thinned] = &mut stores;
-            for key in (0..KEYS).map(order) {
-                [&mut *at_once, later, thinned].into_iter().for_each(|it| set(it, key, Some(long)));
-                set(at_once, key, Some(20));
-            }
-            for key in (0..KEYS).map(order) {
-                set(later, key, Some(20));
-                set(thinned, key, (key % 20 == 0).then_some(20));
-            }
-            for store in stores {
-                let held: usize = store.pages.iter().map(|page| page.capacity() + PAGE_COST).sum();
-                assert!(held < store.encoded_bytes() * 3 / 2, "{long}: {held} bytes");
-            }
+/// Reading all the layers.
+impl Store {
+    fn tables(&self) -> impl Iterator<Item = &MemoryTable> {
+        std::iter::once(&self.table).chain(&self.frozen)
+    }
+
+    /// The value of `key`, as far as memory can tell. None if only the runs know.
+    pub fn peek(&self, key: &[u8]) -> Option<Option<&[u8]>> {
+        let held = self.tables().find_map(|table| table.peek(key));
+        held.or_else(|| (!self.runs.is_layered()).then_some(None))
+    }
+
+    /// What holds the newest entry for `key`, from that entry on. The entry may be a deletion.
+    pub fn find(
+        &self,
+        reader: SegmentReader,
+        key: &[u8],
+    ) -> Result<Option<SortedPage>, ReadFailure> {
+        match self.tables().find_map(|table| table.find(key)) {
+            None => self.runs.find(reader, key),
+            held => Ok(held),
         }
     }
 
-    #[test]
-    fn a_guessed_page_is_never_wrong_as_pages_come_and_go() {
-        let (mut store, mut model, mut random) = (Store::default(), BTreeMap::new(), 1_u64);
-        let mut below = |limit: u64| {
-            random = random * 48271 % 0x7fff_ffff;
-            random % limit
-        };
-        for step in 0..20_000_u32 {
-            let name: &[u8] = [&b""[..], b"long prefix/a", b"long prefix/b"][below(3) as usize];
-            let key = [name, &(below(64) as u32).to_be_bytes()].concat();
-            assert_eq!(store.get(&key), model.get(&key).map(Vec::as_slice));
-            let length = [None, Some(10), Some(PAGE_BYTES), Some(PAGE_BYTES)][below(4) as usize];
-            let value = length.map(|length| vec![step as u8; length]);
-            store.apply(KeyChange { key: &key, value: value.as_deref() });
-            match value {
-                Some(value) => model.insert(key, value),
-                None => model.remove(&key),
-            };
+    /// It keeps the layers as they are now.
+    pub fn cursor(&self, bounds: KeyBounds) -> MergedCursor {
+        MergedCursor::new(self.tables().map(MemoryTable::walk).chain(self.runs.walks()), bounds)
+    }
+
+    /// Exact until the first freeze. After that a key may count once for each layer that has it.
+    pub fn usage(&self) -> VolumeUsage {
+        let (values, deletions) = self.runs.entries();
+        let (mut values, mut deletions) = (values as usize, deletions as usize);
+        let headers = (values + deletions) * HEADER_LEN;
+        let mut bytes = (self.runs.stored_bytes() as usize).saturating_sub(headers);
+        for table in self.tables() {
+            values += table.entries - table.deletions;
+            deletions += table.deletions;
+            bytes += table.live_bytes();
         }
-        let stored = store.pages.iter().flat_map(StorePage::entries);
-        assert!(stored.map(|entry| entry.key).eq(model.keys().map(Vec::as_slice)));
+        let keys = values.saturating_sub(deletions);
+        VolumeUsage { keys, bytes: (bytes as u128 * keys as u128 / values.max(1) as u128) as usize }
+    }
+}
+
+/// Spills and merges. Neither changes any key's value.
+impl Store {
+    pub fn runs(&self) -> &Runs {
+        &self.runs
+    }
+
+    pub fn frozen_tables(&self) -> usize {
+        self.frozen.len()
+    }
+
+    pub fn frozen_bytes(&self) -> usize {
+        self.frozen.iter().map(|table| table.encoded_bytes).sum()
+    }
+
+    /// Starts an empty table. From now on deletions are kept, so the next record must have the list of runs.
+    pub fn freeze(&mut self) {
+        self.frozen.insert(0, std::mem::take(&mut self.table));
+        self.runs.become_layered();
+    }
+
+    /// The next step of the oldest frozen table's spill, unless one is out. It may make `file`.
+    pub fn next_spill(
+        &mut self,
+        keys: &Keys,
+        file: FileName,
+        sizes: SegmentSizes,
+    ) -> Option<SegmentJob> {
+        let table = self.frozen.last()?;
+        self.runs.next_spill((table.walk(), table.encoded_bytes), keys, file, sizes)
+    }
+
+    /// The next step of the merge that has waited longest. It may make `file`.
+    pub fn next_merge(
+        &mut self,
+        keys: &Keys,
+        file: FileName,
+        sizes: SegmentSizes,
+    ) -> Option<SegmentJob> {
+        self.runs.next_merge(keys, file, sizes)
+    }
+
+    /// Takes a step's result, once its file is synced.
+    pub fn land(&mut self, built: BuiltSegment) -> Landed {
+        let (retired, has_spilled) = self.runs.land(built);
+        Landed { retired, spilled: self.frozen.pop_if(|_| has_spilled) }
+    }
+
+    /// See [`Runs::give_up`].
+    pub fn give_up(&mut self, job: JobId, damaged: Option<FileName>) {
+        self.runs.give_up(job, damaged);
+    }
+
+    pub fn forget_damage(&mut self) {
+        self.runs.forget_damage();
+    }
+
+    /// Has all the runs merged into one, whether or not that is due.
+    pub fn compact(&mut self) {
+        self.runs.compact();
+    }
+
+    /// For a boot, before it applies the entries of the record that has this list. No step may be out.
+    pub fn set_runs(&mut self, runs: Runs) {
+        self.runs = runs;
+    }
+
+    /// For a standby, once the runs have all that the older frozen tables do.
+    pub fn forget_frozen(&mut self, keep_newest: usize) {
+        self.frozen.truncate(keep_newest);
     }
 }

@@ -1,6 +1,7 @@
 //! A run of sorted entries, small enough to search and shift on each write.
 
 use crate::format::entry::{Entries, KeyChange};
+use crate::segment::SortedPage;
 use crate::wiped::Wiped;
 use std::cmp::Ordering;
 use std::ops::Range;
@@ -12,12 +13,17 @@ pub(super) const PAGE_BYTES: usize = 4096;
 const SLACK_BYTES: usize = 256;
 const CACHE_LINE: usize = 64;
 
-/// Holds no deletions. Clones share the bytes until one is changed.
+/// Clones share the bytes until one is changed.
 #[derive(Clone)]
 pub(crate) struct StorePage {
     /// Of the first key. It settles most comparisons without touching the bytes.
     lead: Lead,
     bytes: Arc<Wiped>,
+}
+
+pub(super) struct ReplacedEntry {
+    pub encoded_len: usize,
+    pub is_deletion: bool,
 }
 
 /// The start of a key, as numbers that never sort against the key's order. A prefix such as
@@ -101,18 +107,35 @@ impl StorePage {
         at..at
     }
 
-    pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
-        Entries(&self.bytes[self.find(key)]).next()?.value
+    pub(super) fn entry(&self, key: &[u8]) -> Option<KeyChange<'_>> {
+        Entries(&self.bytes[self.find(key)]).next()
     }
 
-    /// Returns the live length of the entry that it replaced.
-    pub(super) fn apply(&mut self, entry: KeyChange<'_>) -> Option<usize> {
+    pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        self.entry(key)?.value
+    }
+
+    pub(super) fn share_entry(&self, key: &[u8]) -> Option<SortedPage> {
+        let place = self.find(key);
+        let shared = || SortedPage { bytes: self.bytes.clone(), offset: place.start, block: None };
+        (!place.is_empty()).then(shared)
+    }
+
+    pub(super) fn share_from(&self, key: &[u8]) -> SortedPage {
+        SortedPage::starting_at(key, self.bytes.clone(), None)
+    }
+
+    /// Takes out any entry for that key, and puts `entry` in its place if that `stays`.
+    pub(super) fn apply(&mut self, entry: KeyChange<'_>, stays: bool) -> Option<ReplacedEntry> {
         let place = self.find(entry.key);
-        let replaced = Entries(&self.bytes[place.clone()]).next().map(|old| old.live_len());
+        let replaced = Entries(&self.bytes[place.clone()]).next().map(|old| ReplacedEntry {
+            encoded_len: place.len(),
+            is_deletion: old.value.is_none(),
+        });
         let (bytes, is_first) = (Arc::make_mut(&mut self.bytes), place.start == 0);
-        match entry.value {
-            Some(_) => entry.write_over(resize(bytes, place, entry.encoded_len())),
-            None => _ = resize(bytes, place, 0),
+        match stays {
+            true => entry.write_over(resize(bytes, place, entry.encoded_len())),
+            false => _ = resize(bytes, place, 0),
         }
         if is_first {
             self.lead = lead_of(first_key(bytes));

@@ -1,0 +1,143 @@
+//! One segment, and the checked reading of its blocks.
+
+use super::cache::BlockRole;
+use super::cursor::SortedPage;
+use super::filter::FilterHash;
+use super::index::IndexBlock;
+use super::pointer::BlockPointer;
+use super::reader::{ReadFailure, SegmentReader};
+use crate::format::segment_key::SegmentSalt;
+use crate::wiped::Wiped;
+use std::io;
+use std::sync::{Arc, OnceLock, Weak};
+use tallyguard_layout::Listed;
+use tallyguard_layout::block::{self, FRAMING_LEN};
+use tallyguard_protocol::cipher::{BlockCipher, BlockNumber, TAG_LEN};
+
+/// Far above the largest root, and the data of the largest group.
+const MAX_READ: u32 = 16 << 20;
+
+/// What the list of runs says of a segment, but for its keys.
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
+pub(super) struct SegmentFacts {
+    pub listed: Listed,
+    pub salt: SegmentSalt,
+    pub root: BlockPointer,
+    /// Deletions included.
+    pub entries: u32,
+    pub deletions: u32,
+}
+
+pub(super) struct SealedSegment {
+    pub facts: SegmentFacts,
+    pub last_key: Wiped,
+    cipher: BlockCipher,
+    /// It is about a 2,000th of the segment, and every read needs it. So it is kept outside the cache.
+    root: OnceLock<Arc<Wiped>>,
+}
+
+/// A segment that a merge has replaced. Its file must stay until it has no readers.
+pub(crate) struct RetiredSegment {
+    listed: Listed,
+    segment: Weak<SealedSegment>,
+}
+
+impl RetiredSegment {
+    pub(super) fn new(segment: &Arc<SealedSegment>) -> Self {
+        Self { listed: segment.facts.listed, segment: Arc::downgrade(segment) }
+    }
+
+    pub fn listed(&self) -> Listed {
+        self.listed
+    }
+
+    /// Once it is false, it stays so.
+    pub fn has_readers(&self) -> bool {
+        self.segment.strong_count() > 0
+    }
+}
+
+impl SealedSegment {
+    pub fn new(facts: SegmentFacts, last_key: &[u8], cipher: BlockCipher) -> Arc<Self> {
+        Arc::new(Self { facts, last_key: Wiped(last_key.to_vec()), cipher, root: OnceLock::new() })
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.facts.listed.length
+    }
+
+    pub fn damaged(&self) -> ReadFailure {
+        let error = io::Error::new(io::ErrorKind::InvalidData, "it is damaged");
+        ReadFailure { file: self.facts.listed.file, error }
+    }
+
+    /// The plaintext of one or more blocks, end to end. It goes past the cache.
+    pub fn read(&self, reader: SegmentReader, at: BlockPointer) -> Result<Arc<Wiped>, ReadFailure> {
+        let file = self.facts.listed.file;
+        if at.length > MAX_READ {
+            return Err(self.damaged());
+        }
+        let stored = reader.source.read_block(file, at.offset, at.length, at.hash);
+        let stored = stored.map_err(|error| ReadFailure { file, error })?;
+        let is_true = BlockPointer::to(at.offset, &stored) == at;
+        let opened = is_true.then(|| self.open(at.offset, Wiped(stored))).flatten();
+        opened.map(Arc::new).ok_or_else(|| self.damaged())
+    }
+
+    fn open(&self, offset: u32, mut bytes: Wiped) -> Option<Wiped> {
+        let (mut from, mut opened) = (0, 0);
+        while from < bytes.len() {
+            let length = block::length_in(bytes[from..].first_chunk()?).ok()?;
+            let (start, number) = (from + FRAMING_LEN, u64::from(offset) + from as u64);
+            from = start + length + TAG_LEN;
+            self.cipher.open(BlockNumber(number, 0), bytes.get_mut(start..from)?)?;
+            bytes.copy_within(start..start + length, opened);
+            opened += length;
+        }
+        bytes[opened..].fill(0);
+        bytes.truncate(opened);
+        Some(bytes)
+    }
+
+    pub fn cached(
+        &self,
+        reader: SegmentReader,
+        at: BlockPointer,
+        role: BlockRole,
+    ) -> Result<Arc<Wiped>, ReadFailure> {
+        let Some(cache) = reader.cache else { return self.read(reader, at) };
+        match cache.get(at.id(), role) {
+            Some(block) => Ok(block),
+            None => self.read(reader, at).inspect(|block| cache.insert(at.id(), role, block)),
+        }
+    }
+
+    pub fn root(&self, reader: SegmentReader) -> Result<&[u8], ReadFailure> {
+        if let Some(root) = self.root.get() {
+            return Ok(root);
+        }
+        let root = self.read(reader, self.facts.root)?;
+        Ok(self.root.get_or_init(|| root))
+    }
+
+    /// The block that has an entry for `key`, from that entry on. The entry may be a deletion.
+    pub fn find(
+        &self,
+        reader: SegmentReader,
+        key: &[u8],
+    ) -> Result<Option<SortedPage>, ReadFailure> {
+        let group = IndexBlock::child_for(self.root(reader)?, key).ok_or_else(|| self.damaged())?;
+        if let Some(shards @ [_, ..]) = group.more.get(1..) {
+            let hash = FilterHash::of(&self.facts.salt, key);
+            let shard = BlockPointer::decode(&shards[hash.shard(shards.len())]);
+            if !hash.may_be_in(&self.cached(reader, shard, BlockRole::Filter)?) {
+                return Ok(None);
+            }
+        }
+        let index = self.cached(reader, group.pointer, BlockRole::Index)?;
+        let at = IndexBlock::child_for(&index, key).ok_or_else(|| self.damaged())?.pointer;
+        let block = self.cached(reader, at, BlockRole::Data)?;
+        let page = SortedPage::starting_at(key, block, Some(at.id()));
+        Ok(page.first().is_some_and(|entry| entry.key == key).then_some(page))
+    }
+}

@@ -1,0 +1,81 @@
+//! Which runs to merge next. It sees only their sizes.
+
+use std::ops::Range;
+
+/// Runs of about one size are merged once the result is this many halves of the largest. That takes four
+/// of them, and bounds how often a byte is written again.
+const LEAST_GROWTH_IN_HALVES: u64 = 7;
+/// All are merged into the oldest once the others have this share of its size, which bounds the disk's use.
+const OLDEST_SHARE: u64 = 2;
+
+/// Newest first in every list.
+#[derive(Clone, Copy, Default)]
+pub(super) struct RunSize {
+    pub bytes: u64,
+    pub entries: u64,
+    pub deletions: u64,
+    /// It is being written or merged, or is damaged.
+    pub is_busy: bool,
+}
+
+impl RunSize {
+    pub fn bytes_an_entry(&self) -> u64 {
+        self.bytes / self.entries.max(1)
+    }
+}
+
+/// The oldest run, and the idle ones just above it.
+pub(super) fn idle_bottom(runs: &[RunSize]) -> Range<usize> {
+    runs.iter().rposition(|run| run.is_busy).map_or(0, |at| at + 1)..runs.len()
+}
+
+pub(super) fn choose(runs: &[RunSize]) -> Option<Range<usize>> {
+    into_the_oldest(runs).or_else(|| (0..runs.len()).rev().find_map(|last| alike(&runs[..=last])))
+}
+
+fn into_the_oldest(runs: &[RunSize]) -> Option<Range<usize>> {
+    let chosen = idle_bottom(runs);
+    let (oldest, others) = runs[chosen.clone()].split_last()?;
+    // A deletion is small, and frees an entry.
+    let weight = |run: &RunSize| run.deletions.saturating_mul(oldest.bytes_an_entry()) + run.bytes;
+    let above = others.iter().map(weight).fold(0, u64::saturating_add);
+    (!others.is_empty() && above >= oldest.bytes / OLDEST_SHARE).then_some(chosen)
+}
+
+/// The fewest idle runs that end with the last, and are worth merging.
+fn alike(runs: &[RunSize]) -> Option<Range<usize>> {
+    let (mut sum, mut largest) = (0, 0);
+    let first = idle_bottom(runs).rev().find(|&at| {
+        (sum, largest) = (sum + runs[at].bytes, runs[at].bytes.max(largest));
+        at + 1 < runs.len() && 2 * sum >= LEAST_GROWTH_IN_HALVES * largest
+    })?;
+    Some(first..runs.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The worst case: each spill replaces keys of the oldest run, and none of another spill's.
+    #[test]
+    fn updates_leave_few_runs_and_are_written_few_times() {
+        let run = |bytes| RunSize { bytes, entries: bytes, ..RunSize::default() };
+        // In MiB, with the log and the spill: 10 GB and 100 GB.
+        for (volume, most_written, most_runs) in [(10_000, 9, 13), (100_000, 11, 18)] {
+            let (mut runs, mut written, spills) = (vec![run(volume)], 0, volume / 8);
+            for _ in 0..spills {
+                runs.insert(0, run(32));
+                written += 2 * 32;
+                while let Some(chosen) = choose(&runs) {
+                    let sum = runs[chosen.clone()].iter().map(|run| run.bytes).sum();
+                    let bytes = if chosen.end == runs.len() { volume } else { sum };
+                    written += bytes;
+                    runs.splice(chosen, [run(bytes)]);
+                }
+                assert!(runs.len() <= most_runs, "{}", runs.len());
+                assert!(runs.iter().map(|run| run.bytes).sum::<u64>() <= volume * 3 / 2);
+            }
+            assert!(written <= most_written * spills * 32, "{written}");
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! What reads of segments go through, and what they give.
+
+use super::cache::BlockCache;
+use crate::error::shows_damage;
+use crate::wiped::Wiped;
+use crate::{Error, Stall};
+use std::ops::{Deref, Range};
+use std::sync::Arc;
+use std::{fmt, io};
+use tallyguard_layout::FileName;
+use tallyguard_protocol::ids::Hash;
+
+/// Gives parts of a volume's segments. It is not trusted.
+pub trait BlockSource: Sync {
+    /// The `length` bytes of `file` at `offset`, whose BLAKE3 hash should be `hash`. It may block.
+    ///
+    /// # Errors
+    /// `TimedOut` if they are out of reach for now, or whatever the disk says.
+    fn read_block(
+        &self,
+        file: FileName,
+        offset: u32,
+        length: u32,
+        hash: Hash,
+    ) -> io::Result<Vec<u8>>;
+}
+
+/// Why a block of a segment could not be used.
+#[derive(Debug)]
+pub struct ReadFailure {
+    /// The segment.
+    pub file: FileName,
+    /// What the disk said, or `InvalidData` if it gave other bytes than the head names.
+    pub error: io::Error,
+}
+
+impl ReadFailure {
+    /// Whether the file is not what was written, so that no retry will help.
+    pub fn is_damage(&self) -> bool {
+        shows_damage(self.error.kind())
+    }
+}
+
+impl From<ReadFailure> for Error {
+    fn from(ReadFailure { file, error }: ReadFailure) -> Self {
+        match error.kind() {
+            io::ErrorKind::TimedOut => Self::Unavailable(Stall::Timeout),
+            _ => Self::unreadable(format_args!("the volume's file {file} cannot be read"), &error),
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct SegmentReader<'a> {
+    pub source: &'a dyn BlockSource,
+    pub cache: Option<&'a BlockCache>,
+}
+
+struct NoBlocks;
+
+impl BlockSource for NoBlocks {
+    fn read_block(&self, _: FileName, _: u32, _: u32, _: Hash) -> io::Result<Vec<u8>> {
+        Err(io::Error::new(io::ErrorKind::WouldBlock, "this call may not wait for the disk"))
+    }
+}
+
+impl<'a> SegmentReader<'a> {
+    /// It fails wherever it would have to wait for the disk.
+    pub fn in_memory(cache: Option<&'a BlockCache>) -> Self {
+        Self { source: &NoBlocks, cache }
+    }
+
+    pub fn uncached(source: &'a dyn BlockSource) -> Self {
+        Self { source, cache: None }
+    }
+}
+
+/// A value that shares the volume's memory, and so keeps its block or page from being wiped.
+#[derive(Clone)]
+pub struct SharedValue {
+    pub(crate) holder: Arc<Wiped>,
+    pub(crate) place: Range<usize>,
+}
+
+impl Deref for SharedValue {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.holder[self.place.clone()]
+    }
+}
+
+/// It shows no bytes, since they are secret.
+impl fmt::Debug for SharedValue {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.debug_struct("SharedValue").field("len", &self.len()).finish_non_exhaustive()
+    }
+}

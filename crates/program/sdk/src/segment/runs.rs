@@ -1,0 +1,320 @@
+//! The list of runs, with the spill and the merges that are changing it.
+//!
+//! A merge lands a segment at a time into a run just beneath its inputs, and trims those to the keys that
+//! follow. So every list on the way holds the same state, and a merge needs little room. A restart
+//! forgets that it was a merge, and loses none of its work.
+
+use super::cursor::{PageSource, SortedPage};
+use super::file::RetiredSegment;
+use super::job::{BuiltSegment, JobId, JobOutput, SegmentJob};
+use super::list;
+use super::plan::{self, RunSize};
+use super::reader::{ReadFailure, SegmentReader};
+use super::run::{RunParts, RunWalk, SegmentPart, parts_from};
+use super::sizes::SegmentSizes;
+use super::writer::SegmentWriter;
+use crate::format::Keys;
+use crate::wiped::Wiped;
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use tallyguard_layout::{Damage, FileName, Listed};
+
+/// Clones are cheap, and keep their segments from being removed. The default has never spilled.
+#[derive(Clone, Default)]
+pub(crate) struct Runs(Option<Arc<RunList>>);
+
+#[derive(Clone, Default)]
+struct RunList {
+    /// Newest first.
+    runs: Vec<SortedRun>,
+    /// Its output is the first run.
+    spill: Option<SpillProgress>,
+    /// They take steps in turn, so that a long one holds up no other.
+    merges: VecDeque<MergeProgress>,
+    damaged: Vec<FileName>,
+    /// Everything is to be merged into one run, whether or not that is due.
+    is_compacting: bool,
+    last_job: u64,
+}
+
+#[derive(Clone)]
+struct SortedRun {
+    parts: RunParts,
+    /// The spill or the merge that it is part of. Of a merge's runs, the last is the output.
+    job: Option<JobId>,
+}
+
+#[derive(Clone)]
+struct SpillProgress {
+    job: JobId,
+    next_key: Wiped,
+    has_step_out: bool,
+}
+
+#[derive(Clone)]
+struct MergeProgress {
+    job: JobId,
+    has_step_out: bool,
+}
+
+impl Runs {
+    /// It is empty only if the volume has never spilled.
+    pub fn encode(&self) -> Wiped {
+        self.0.as_ref().map_or_else(Wiped::default, |_| list::encode(self.each()))
+    }
+
+    pub fn decode(keys: &Keys, bytes: &[u8]) -> Result<Self, Damage> {
+        if bytes.is_empty() {
+            return Ok(Self::default());
+        }
+        let runs =
+            list::decode(keys, bytes)?.into_iter().map(|parts| SortedRun { parts, job: None });
+        let mut list = RunList { runs: runs.collect(), ..RunList::default() };
+        list.plan();
+        Ok(Self(Some(Arc::new(list))))
+    }
+
+    /// Whether the table is only a part of the state. It stays so, even if no run is left.
+    pub fn is_layered(&self) -> bool {
+        self.0.is_some()
+    }
+
+    fn each(&self) -> impl Iterator<Item = &RunParts> {
+        let runs = self.0.iter().flat_map(|list| &list.runs);
+        runs.map(|run| &run.parts).filter(|parts| !parts.is_empty())
+    }
+
+    pub fn files(&self) -> impl Iterator<Item = Listed> {
+        self.each().flat_map(|parts| parts.iter()).map(|part| part.segment.facts.listed)
+    }
+
+    pub fn count(&self) -> usize {
+        self.each().count()
+    }
+
+    pub fn stored_bytes(&self) -> u64 {
+        self.files().map(|listed| listed.length).sum()
+    }
+
+    pub fn has_merge_work(&self) -> bool {
+        self.0.iter().flat_map(|list| &list.merges).any(|merge| !merge.has_step_out)
+    }
+
+    /// About what deleting one key would free.
+    pub fn bytes_an_entry(&self) -> u64 {
+        let sizes = self.each().map(|parts| size_of_run(parts));
+        sizes.max_by_key(|size| size.bytes).unwrap_or_default().bytes_an_entry()
+    }
+
+    /// How many entries have a value, and how many are deletions. Some of them hide others.
+    pub fn entries(&self) -> (u64, u64) {
+        let sizes = self.each().map(|parts| size_of_run(parts));
+        sizes.fold((0, 0), |sum, it| (sum.0 + it.entries - it.deletions, sum.1 + it.deletions))
+    }
+
+    /// The block that has the newest entry for `key`, from that entry on.
+    pub fn find(
+        &self,
+        reader: SegmentReader,
+        key: &[u8],
+    ) -> Result<Option<SortedPage>, ReadFailure> {
+        let parts = self.each().filter_map(|parts| parts_from(parts, key).first());
+        let mut candidates = parts.filter(|part| part.first_key[..] <= *key);
+        candidates.find_map(|part| part.segment.find(reader, key).transpose()).transpose()
+    }
+
+    /// Newest first.
+    pub fn walks(&self) -> impl Iterator<Item = Box<dyn PageSource>> {
+        self.each().map(RunWalk::boxed)
+    }
+
+    fn list(&mut self) -> &mut RunList {
+        Arc::make_mut(self.0.get_or_insert_default())
+    }
+
+    pub fn become_layered(&mut self) {
+        self.0.get_or_insert_default();
+    }
+
+    /// The next step of spilling `table`, of `table_bytes`. It must be the same until a step has finished it.
+    pub fn next_spill(
+        &mut self,
+        (table, table_bytes): (Box<dyn PageSource>, usize),
+        keys: &Keys,
+        file: FileName,
+        sizes: SegmentSizes,
+    ) -> Option<SegmentJob> {
+        let segment_bytes = sizes.segment_for(self.stored_bytes() + table_bytes as u64);
+        let list = self.list();
+        if list.spill.is_none() {
+            let job = list.start_run(0);
+            list.spill =
+                Some(SpillProgress { job, next_key: Wiped::default(), has_step_out: false });
+        }
+        let spill = list.spill.as_mut().filter(|spill| !spill.has_step_out)?;
+        spill.has_step_out = true;
+        let (job, is_oldest) = (spill.job, list.runs.len() == 1);
+        let writer = SegmentWriter::new(keys, file, sizes, !is_oldest);
+        let output = JobOutput { job, writer, segment_bytes, is_oldest };
+        Some(SegmentJob::spill(output, table, &spill.next_key))
+    }
+
+    pub fn next_merge(
+        &mut self,
+        keys: &Keys,
+        file: FileName,
+        sizes: SegmentSizes,
+    ) -> Option<SegmentJob> {
+        if !self.has_merge_work() {
+            return None;
+        }
+        let segment_bytes = sizes.segment_for(self.stored_bytes());
+        let list = self.list();
+        let at = list.merges.iter().position(|merge| !merge.has_step_out)?;
+        let job = list.merges.remove(at)?.job;
+        list.merges.push_back(MergeProgress { job, has_step_out: true });
+        let place = list.place_of(job);
+        let is_oldest = place.end == list.runs.len();
+        let inputs =
+            Vec::from_iter(list.runs[place.start..place.end - 1].iter().map(|it| it.parts.clone()));
+        // Few reads of the oldest run are for keys that it lacks, and its filters would crowd the cache.
+        let writer = SegmentWriter::new(keys, file, sizes, !is_oldest);
+        Some(SegmentJob::merge(JobOutput { job, writer, segment_bytes, is_oldest }, &inputs))
+    }
+
+    /// Returns the segments that it replaced, and whether it finished the spill.
+    pub fn land(&mut self, built: BuiltSegment) -> (Vec<RetiredSegment>, bool) {
+        let BuiltSegment { job, made, moved, mut rests } = built;
+        let (list, is_done) = (self.list(), rests.iter().all(Option::is_none));
+        let place = list.place_of(job);
+        let (output, inputs) = list.runs[place].split_last_mut().expect("a job has its output");
+        let mut retired = Vec::new();
+        for (input, rest) in inputs.iter_mut().zip(&rests) {
+            let taken = take_before(Arc::make_mut(&mut input.parts), rest.as_ref());
+            let stays =
+                |it: &SegmentPart| moved.iter().any(|to| Arc::ptr_eq(&to.segment, &it.segment));
+            retired.extend(
+                taken.iter().filter(|it| !stays(it)).map(|it| RetiredSegment::new(&it.segment)),
+            );
+        }
+        Arc::make_mut(&mut output.parts).extend(moved.into_iter().chain(made));
+        let spill = list.spill.as_mut().filter(|spill| spill.job == job);
+        let has_spilled = spill.is_some() && is_done;
+        if let Some(spill) = spill {
+            spill.next_key = rests.pop().flatten().unwrap_or_default();
+        }
+        if is_done {
+            list.end(job)
+        } else {
+            list.take_back_step(job)
+        }
+        (retired, has_spilled)
+    }
+
+    /// The step may be asked for again. If it met a `damaged` segment, merges go on without that one's run.
+    pub fn give_up(&mut self, job: JobId, damaged: Option<FileName>) {
+        let list = self.list();
+        list.take_back_step(job);
+        if let Some(file) = damaged
+            && list.merges.iter().any(|merge| merge.job == job)
+        {
+            list.damaged.push(file);
+            list.end(job);
+        }
+    }
+
+    pub fn forget_damage(&mut self) {
+        self.replan(|list| list.damaged.clear());
+    }
+
+    pub fn compact(&mut self) {
+        self.replan(|list| list.is_compacting = true);
+    }
+
+    fn replan(&mut self, change: impl FnOnce(&mut RunList)) {
+        if let Some(list) = self.0.as_mut().map(Arc::make_mut) {
+            change(list);
+            list.plan();
+        }
+    }
+}
+
+impl RunList {
+    fn start_run(&mut self, at: usize) -> JobId {
+        self.last_job += 1;
+        let job = JobId(self.last_job);
+        self.runs.insert(at, SortedRun { parts: RunParts::default(), job: Some(job) });
+        job
+    }
+
+    fn place_of(&self, job: JobId) -> Range<usize> {
+        let is_own = |run: &SortedRun| run.job == Some(job);
+        let ends = self.runs.iter().position(is_own).zip(self.runs.iter().rposition(is_own));
+        ends.map(|(first, last)| first..last + 1).expect("a step is of a job of this list")
+    }
+
+    fn take_back_step(&mut self, job: JobId) {
+        self.spill.iter_mut().filter(|it| it.job == job).for_each(|it| it.has_step_out = false);
+        self.merges.iter_mut().filter(|it| it.job == job).for_each(|it| it.has_step_out = false);
+    }
+
+    fn end(&mut self, job: JobId) {
+        self.spill.take_if(|spill| spill.job == job);
+        self.merges.retain(|merge| merge.job != job);
+        self.runs.iter_mut().for_each(|run| _ = run.job.take_if(|it| *it == job));
+        self.runs.retain(|run| run.job.is_some() || !run.parts.is_empty());
+        self.plan();
+    }
+
+    /// Starts every merge that is due.
+    fn plan(&mut self) {
+        loop {
+            let sizes = Vec::from_iter(self.runs.iter().map(|run| RunSize {
+                is_busy: run.job.is_some() || run.parts.iter().any(|part| self.is_damaged(part)),
+                ..size_of_run(&run.parts)
+            }));
+            let Some(chosen) = self.compaction(&sizes).or_else(|| plan::choose(&sizes)) else {
+                return;
+            };
+            let job = self.start_run(chosen.end);
+            self.runs[chosen].iter_mut().for_each(|run| run.job = Some(job));
+            self.merges.push_back(MergeProgress { job, has_step_out: false });
+        }
+    }
+
+    fn is_damaged(&self, part: &SegmentPart) -> bool {
+        self.damaged.contains(&part.segment.facts.listed.file)
+    }
+
+    fn compaction(&mut self, sizes: &[RunSize]) -> Option<Range<usize>> {
+        let chosen = plan::idle_bottom(sizes);
+        let frees_room =
+            chosen.len() > 1 || sizes[chosen.clone()].iter().any(|it| it.deletions > 0);
+        let is_due = self.is_compacting && frees_room;
+        // Runs that are busy now get their turn.
+        self.is_compacting &= self.spill.is_some() || !self.merges.is_empty();
+        is_due.then_some(chosen)
+    }
+}
+
+fn size_of_run(parts: &[SegmentPart]) -> RunSize {
+    parts.iter().fold(RunSize::default(), |sum, part| RunSize {
+        bytes: sum.bytes + part.segment.bytes(),
+        entries: sum.entries + u64::from(part.segment.facts.entries),
+        deletions: sum.deletions + u64::from(part.segment.facts.deletions),
+        is_busy: false,
+    })
+}
+
+/// Trims a run to the keys from `rest` on, or to nothing. Returns the parts that it no longer has.
+fn take_before(parts: &mut Vec<SegmentPart>, rest: Option<&Wiped>) -> Vec<SegmentPart> {
+    let kept = rest.map_or(0, |key| parts_from(parts, key).len());
+    let taken = parts.drain(..parts.len() - kept).collect();
+    if let Some((part, key)) = parts.first_mut().zip(rest)
+        && part.first_key[..] < key[..]
+    {
+        (part.first_key, part.is_whole) = (key.clone(), false);
+    }
+    taken
+}

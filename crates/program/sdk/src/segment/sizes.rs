@@ -1,0 +1,38 @@
+//! How large the parts of a segment are made. A reader needs none of these.
+
+/// A group has at most this many data blocks, and ends once it has this many blocks' worth of bytes.
+pub(super) const BLOCKS_A_GROUP: usize = 64;
+/// A merge needs room for a segment of each input, so a segment is this small a share of the volume.
+const SEGMENTS_A_VOLUME: u64 = 64;
+
+/// The sizes of segments and their blocks, in bytes. Tests shrink them.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct SegmentSizes {
+    /// The most entries that are read to find one, unless that one is larger.
+    pub block: usize,
+    /// A segment is a 64th of the volume, and at least this.
+    pub least_segment: usize,
+    /// And at most this.
+    pub most_segment: usize,
+    /// How much is written and synced at a time.
+    pub piece: usize,
+}
+
+impl SegmentSizes {
+    /// The sizes that programs get.
+    pub const DEFAULT: Self =
+        Self { block: 4 << 10, least_segment: 2 << 20, most_segment: 64 << 20, piece: 1 << 20 };
+
+    /// Where a segment of a volume of `stored` bytes is cut.
+    pub(super) fn segment_for(&self, stored: u64) -> u64 {
+        // Offsets have 32 bits.
+        let most = (self.most_segment as u64).min(1 << 30);
+        (stored / SEGMENTS_A_VOLUME).max(self.least_segment as u64).min(most)
+    }
+}
+
+impl Default for SegmentSizes {
+    fn default() -> Self {
+        Self::DEFAULT
+    }
+}
