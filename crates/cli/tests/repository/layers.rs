@@ -22,6 +22,7 @@ const PRODUCT: &[&str] = &[
     "program/samples",
     "operator/recovery-rules",
     "cell/node-core",
+    "host/store-core",
     "common/daemon",
     "cell/control",
     "cell/node",

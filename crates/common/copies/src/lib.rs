@@ -8,7 +8,7 @@
 //! |---|---|---|
 //! | A launch of a program | Attested, and for its own volume alone | The kinds from `Ask` to `Watch` |
 //! | A store of the same group | Attested | `Read`, `Suspect`, `Locate`, `Offer` and `Introduce` |
-//! | A tool | Not attested | `Watch`, `Count` and `Survey` |
+//! | A tool | Not attested | `Count` and `Survey` |
 //!
 //! Nothing that a store has said outlives its link: the store may since have lost its disk.
 #![forbid(unsafe_code)]

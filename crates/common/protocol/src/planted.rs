@@ -123,6 +123,13 @@ pub enum Bug {
     RootHaltNeverExpires,
     DelegationHoldsInAnyMesh,
     LimitedKeyNamesACell,
+    ReceiptBeforeTheSync,
+    ReceiptIgnoresTheInventory,
+    StoreTakesAnyLaunchsAppends,
+    StoreMendsUnchecked,
+    StoreDeletesUnderItsOwnTip,
+    StoreNeverFreezes,
+    VacantWithoutTheMesh,
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -1,0 +1,182 @@
+//! A shelf in memory, for tests, the simulator and the benchmark.
+
+use crate::{FileSlot, Shelf, ShelfOp, ShelfReply, ShelvedFile, VolumeOp};
+use bytes::Bytes;
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::sync::{Mutex, MutexGuard};
+use tallyguard_layout::{FileName, Needs, Unverified};
+use tallyguard_protocol::ids::{Digest, VolumeId};
+
+/// An operation is durable once it has run, so to model a crash, drop or [tear](Self::tear) those that have not.
+#[derive(Debug, Default)]
+pub struct MemoryShelf(Mutex<ShelfContents>);
+
+#[derive(Debug, Clone, Default)]
+struct ShelfContents {
+    volumes: BTreeMap<VolumeId, MemoryDirectory>,
+    is_full: bool,
+}
+
+#[derive(Debug, Clone, Default)]
+struct MemoryDirectory {
+    label: Bytes,
+    files: BTreeMap<FileSlot, Vec<u8>>,
+}
+
+impl MemoryShelf {
+    fn contents(&self) -> MutexGuard<'_, ShelfContents> {
+        self.0.lock().expect("no holder panics")
+    }
+
+    /// Does what a crash can leave of an operation: the first half of a write, and all of anything else.
+    pub fn tear(&self, op: &ShelfOp) {
+        let mut op = op.clone();
+        if let ShelfOp::On(_, VolumeOp::Write { pieces, .. }) = &mut op {
+            let bytes = Bytes::from(pieces.concat());
+            *pieces = vec![bytes.slice(..bytes.len() / 2)];
+        }
+        _ = self.run(&op);
+    }
+
+    /// Loses everything.
+    pub fn wipe(&self) {
+        self.contents().volumes.clear();
+    }
+
+    /// A copy of all that it holds.
+    pub fn snapshot(&self) -> Self {
+        Self(Mutex::new(self.contents().clone()))
+    }
+
+    /// Goes back to a snapshot.
+    pub fn restore(&self, snapshot: &Self) {
+        let contents = snapshot.contents().clone();
+        *self.contents() = contents;
+    }
+
+    /// While it is full, every write fails.
+    pub fn set_full(&self, is_full: bool) {
+        self.contents().is_full = is_full;
+    }
+
+    /// Inverts one byte, at `offset` modulo the file's length, and tells nobody.
+    pub fn flip(&self, volume: VolumeId, file: FileName, offset: u64) {
+        let mut contents = self.contents();
+        let directory = contents.volumes.get_mut(&volume);
+        if let Some(bytes) = directory.and_then(|it| it.files.get_mut(&FileSlot::Named(file)))
+            && let Some(at) = offset.checked_rem(bytes.len() as u64)
+        {
+            bytes[at as usize] ^= 0xff;
+        }
+    }
+
+    /// The volume's files that have names.
+    pub fn files(&self, volume: VolumeId) -> Vec<FileName> {
+        let contents = self.contents();
+        contents
+            .volumes
+            .get(&volume)
+            .into_iter()
+            .flat_map(|it| it.named())
+            .map(|it| it.file)
+            .collect()
+    }
+
+    /// What all files and drafts take.
+    pub fn bytes(&self) -> u64 {
+        let contents = self.contents();
+        contents.volumes.values().flat_map(|it| it.files.values()).map(|it| it.len() as u64).sum()
+    }
+
+    /// Reads and hashes all that `head` needs, with no help from the core.
+    ///
+    /// # Errors
+    /// Unless the volume could boot from this shelf alone.
+    pub fn verify(&self, volume: VolumeId, head: Digest) -> Result<Needs, Unverified> {
+        let (files, contents) = (self.files(volume), self.contents());
+        let open = |file| Ok(&contents.volumes[&volume].files[&FileSlot::Named(file)][..]);
+        tallyguard_layout::verify(volume, head, &files, open)
+    }
+}
+
+impl Shelf for MemoryShelf {
+    fn run(&self, op: &ShelfOp) -> io::Result<ShelfReply> {
+        let ShelfContents { volumes, is_full } = &mut *self.contents();
+        let ShelfOp::On(volume, op) = op else {
+            return Ok(ShelfReply::Labels(volumes.values().map(|it| it.label.clone()).collect()));
+        };
+        match op {
+            VolumeOp::Write { .. } | VolumeOp::Splice(..) if *is_full => {
+                Err(ErrorKind::StorageFull.into())
+            }
+            VolumeOp::Erase => {
+                Ok(volumes.remove(volume).map_or(ShelfReply::Done, |_| ShelfReply::Done))
+            }
+            VolumeOp::Open(_) | VolumeOp::Label(_) => volumes.entry(*volume).or_default().run(op),
+            _ => volumes.get_mut(volume).ok_or(ErrorKind::NotFound)?.run(op),
+        }
+    }
+}
+
+impl MemoryDirectory {
+    fn named(&self) -> impl Iterator<Item = ShelvedFile> {
+        self.files.iter().filter_map(|(slot, bytes)| match *slot {
+            FileSlot::Named(file) => {
+                Some(ShelvedFile { file, length: bytes.len() as u64, is_touched: false })
+            }
+            _ => None,
+        })
+    }
+
+    fn run(&mut self, op: &VolumeOp) -> io::Result<ShelfReply> {
+        match op {
+            VolumeOp::Open(label) => {
+                self.label = label.clone();
+                self.files.retain(|slot, _| matches!(slot, FileSlot::Named(_)));
+                return Ok(ShelfReply::Files(self.named().collect()));
+            }
+            VolumeOp::Label(label) => self.label = label.clone(),
+            VolumeOp::Look => return Ok(ShelfReply::Files(self.named().collect())),
+            &VolumeOp::Read { file, offset, length, .. } => {
+                let bytes = self.files.get(&FileSlot::Named(file)).ok_or(ErrorKind::NotFound)?;
+                let rest = bytes.get(offset as usize..).unwrap_or_default();
+                return Ok(ShelfReply::Bytes(Bytes::copy_from_slice(
+                    &rest[..length.min(rest.len())],
+                )));
+            }
+            VolumeOp::Write { slot, offset, pieces } => self.write(*slot, *offset, pieces)?,
+            VolumeOp::Name(draft, file) => {
+                let bytes = self.files.remove(draft).ok_or(ErrorKind::NotFound)?;
+                self.files.insert(FileSlot::Named(*file), bytes);
+            }
+            VolumeOp::Splice(log, offset) => {
+                let bytes = self.files.remove(&FileSlot::Fetched).ok_or(ErrorKind::NotFound)?;
+                self.write(FileSlot::Named(*log), *offset, &[bytes.into()])?;
+            }
+            VolumeOp::Remove(slots) => self.files.retain(|slot, _| !slots.contains(slot)),
+            VolumeOp::Erase => unreachable!("the shelf erases a directory"),
+        }
+        Ok(ShelfReply::Done)
+    }
+
+    fn write(&mut self, slot: FileSlot, offset: u64, pieces: &[Bytes]) -> io::Result<()> {
+        let mut at = offset as usize;
+        let bytes = match at {
+            0 => self.files.entry(slot).or_default(),
+            _ => {
+                self.files.get_mut(&slot).filter(|it| it.len() >= at).ok_or(ErrorKind::NotFound)?
+            }
+        };
+        if at == 0 && !matches!(slot, FileSlot::Named(_)) {
+            bytes.clear();
+        }
+        for piece in pieces {
+            let (over, after) = piece.split_at(piece.len().min(bytes.len() - at));
+            bytes[at..at + over.len()].copy_from_slice(over);
+            bytes.extend_from_slice(after);
+            at += piece.len();
+        }
+        Ok(())
+    }
+}

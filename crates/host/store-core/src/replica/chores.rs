@@ -1,0 +1,355 @@
+//! Chooses a volume's next *chore*, and does those that read only the store's own disk.
+//!
+//! One rule repairs lag, an empty or old disk, and rot: whatever the head needs, or a state that awaits a
+//! receipt, is checked if the store may have it, and otherwise fetched.
+
+use super::fetch::{Fetch, FetchTarget};
+use super::files::{Doubt, FileProof, ScanStart};
+use super::log_index::LogIndex;
+use super::{DiskTask, Replica};
+use crate::VolumeOp;
+use crate::surroundings::{NextWake, Surroundings};
+use crate::turns::CHORE_PIECE;
+use std::collections::BTreeSet;
+use std::time::Duration;
+use tallyguard_layout::{FileCheck, FileKind, FileName, Listed, LogScanner, counter_of};
+use tallyguard_protocol::ids::Digest;
+
+/// How long something that the store lacks may still be on its way from the owner.
+const OWNER_PATIENCE: Duration = Duration::from_millis(100);
+const FIRST_PAUSE: Duration = Duration::from_millis(25);
+const LONGEST_PAUSE_WHILE_LINKED: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+pub(super) enum VolumeChore {
+    Scan { log: FileName, index: Box<LogIndex>, ahead: Box<LogScanner> },
+    Check { listed: Listed, check: Box<FileCheck> },
+    Fetch(Box<Fetch>),
+}
+
+#[derive(Debug, Clone, Copy)]
+enum NextChore {
+    Scan(FileName, ScanStart),
+    Check(Listed),
+    Fetch(FetchTarget),
+}
+
+/// A *round* tries once to fetch each thing that the store lacks.
+#[derive(Debug, Default)]
+pub(super) struct MendingRounds {
+    /// The files that this round has tried, and None for the head's log.
+    tried: BTreeSet<Option<FileName>>,
+    has_failed: bool,
+    /// When the store began to lack something.
+    since: Option<Duration>,
+    next_at: Duration,
+    pause: Duration,
+    /// The last round found something that no peer could give.
+    pub is_stuck: bool,
+}
+
+impl MendingRounds {
+    /// Starts afresh, since someone waits or a peer has come.
+    pub fn hurry(&mut self) {
+        *self = Self { since: self.since, ..Self::default() };
+    }
+
+    pub fn note_failure(&mut self) {
+        self.has_failed = true;
+    }
+}
+
+fn round_key(target: FetchTarget) -> Option<FileName> {
+    match target {
+        FetchTarget::Head(_) => None,
+        FetchTarget::File(listed) => Some(listed.file),
+    }
+}
+
+impl Replica {
+    pub fn peers_changed(&mut self) {
+        self.mending.hurry();
+    }
+
+    pub fn suspect(&mut self, file: FileName) {
+        self.files.doubt(|it| it == file, Doubt::Suspected);
+        self.may_have_chores = true;
+    }
+
+    pub(super) fn chore_file(&self) -> Option<FileName> {
+        match self.chore.as_ref()? {
+            VolumeChore::Scan { log, .. } => Some(*log),
+            VolumeChore::Check { listed, .. } => Some(listed.file),
+            VolumeChore::Fetch(fetch) => fetch.file(),
+        }
+    }
+
+    /// Whether appends to the file must wait.
+    pub(super) fn chore_locks(&self, file: FileName) -> bool {
+        let is_changing = match &self.chore {
+            Some(VolumeChore::Scan { .. }) => true,
+            Some(VolumeChore::Fetch(fetch)) => fetch.is_installing(),
+            _ => false,
+        };
+        is_changing && self.chore_file() == Some(file)
+    }
+
+    pub(super) fn is_writing(&self, file: FileName) -> bool {
+        self.inflows.get(&file).is_some_and(|it| it.is_writing)
+    }
+
+    pub(super) fn do_chores(&mut self, around: &mut Surroundings, wake: &mut NextWake) {
+        if wake.is_due(self.rehash_at) {
+            self.rehash_at = around.now + around.settings.periods.rehash;
+            wake.is_due(self.rehash_at);
+            self.files.doubt(|_| true, Doubt::Routine);
+            self.may_have_chores = true;
+        }
+        loop {
+            self.advance_fetch(around, wake);
+            // A late removal must not take a file that has been fetched since.
+            if self.chore.is_some() || self.is_removing {
+                return;
+            }
+            let Some(next) = self.next_chore(around, wake) else { return };
+            let is_urgent =
+                !self.owed.is_empty() || self.launches.values().any(|it| it.is_waiting());
+            if !around.turns.take(self.id, is_urgent) {
+                return;
+            }
+            self.begin(next, around);
+        }
+    }
+
+    fn next_chore(&mut self, around: &Surroundings, wake: &mut NextWake) -> Option<NextChore> {
+        if self.may_have_chores
+            && let Some((log, start)) =
+                self.files.iter().find_map(|(log, it)| Some((log, it.unread?)))
+        {
+            return (!self.is_writing(log)).then_some(NextChore::Scan(log, start));
+        }
+        let lacks = self.lacks();
+        if lacks.is_empty() {
+            self.mending = MendingRounds::default();
+        } else if let Some(next) = self.next_mending(&lacks, around, wake) {
+            return Some(next);
+        }
+        self.next_rehash().map(NextChore::Check)
+    }
+
+    /// What the owner waits for comes first.
+    fn lacks(&self) -> Vec<FetchTarget> {
+        let mut lacks = Vec::new();
+        let mut add = |digest: Digest, log: FetchTarget| match self.files.find(digest) {
+            None => lacks.push(log),
+            Some(needs) => {
+                let files = needs.inventory.files.iter().copied();
+                lacks.extend(files.filter(|it| !self.files.holds(*it)).map(FetchTarget::File));
+            }
+        };
+        let (states, files) = self
+            .owed
+            .iter()
+            .map(|it| it.1)
+            .partition::<Vec<_>, _>(|it| it.file.kind == FileKind::Log);
+        if let Some(&log) = states.first() {
+            add(Digest(log.hash.0), FetchTarget::File(log));
+        }
+        if let Some(head) = self.heads.digest().filter(|_| !self.is_whole && self.is_holder()) {
+            add(head, FetchTarget::Head(head));
+        }
+        let files = files.into_iter().filter(|it| !self.files.holds(*it));
+        files.map(FetchTarget::File).chain(lacks).collect()
+    }
+
+    fn next_mending(
+        &mut self,
+        lacks: &[FetchTarget],
+        around: &Surroundings,
+        wake: &mut NextWake,
+    ) -> Option<NextChore> {
+        let may_have = |target: &FetchTarget| {
+            let &FetchTarget::File(listed) = target else { return None };
+            let kept = self.files.get(listed.file)?;
+            let may_have = kept.length >= listed.length && kept.proof != FileProof::Fails(listed);
+            may_have.then_some(NextChore::Check(listed))
+        };
+        if let Some(check) = lacks.iter().find_map(may_have) {
+            return Some(check);
+        }
+        let since = *self.mending.since.get_or_insert(around.now);
+        let has_gap = |(file, inflow): (&FileName, &super::Inflow)| {
+            file.kind == FileKind::Log && inflow.has_gap(self.files.get(*file))
+        };
+        let may_be_sent =
+            self.launches.values().any(|it| it.is_owner()) && !self.inflows.iter().any(has_gap);
+        if may_be_sent && !wake.is_due(since + OWNER_PATIENCE) || !wake.is_due(self.mending.next_at)
+        {
+            return None;
+        }
+        let mut is_any_arriving = false;
+        for &target in lacks.iter().filter(|it| !self.mending.tried.contains(&round_key(**it))) {
+            if !self.is_arriving(target, wake) {
+                return Some(NextChore::Fetch(target));
+            }
+            is_any_arriving = true;
+        }
+        if !is_any_arriving || !self.mending.tried.is_empty() {
+            self.end_round(around, wake);
+        }
+        None
+    }
+
+    fn is_arriving(&self, target: FetchTarget, wake: &mut NextWake) -> bool {
+        let mut inflows = self.inflows.iter().filter(|(file, _)| match target {
+            FetchTarget::File(listed) => **file == listed.file,
+            FetchTarget::Head(head) => {
+                file.kind == FileKind::Log && file.counter <= counter_of(head)
+            }
+        });
+        // Appends never repair what a log already has.
+        let is_past = |file: FileName| {
+            let index = self.files.get(file).and_then(|it| it.index.as_ref());
+            index.is_some_and(|index| match target {
+                FetchTarget::File(listed) => {
+                    index.length >= listed.length && !self.is_writing(file)
+                        || index.sealed >= counter_of(Digest(listed.hash.0))
+                }
+                FetchTarget::Head(head) => index.sealed >= counter_of(head),
+            })
+        };
+        let next = match target {
+            FetchTarget::File(_) => inflows.next(),
+            FetchTarget::Head(_) => inflows.next_back(),
+        };
+        next.is_some_and(|(&file, inflow)| {
+            let has_gap = file.kind == FileKind::Log && inflow.has_gap(self.files.get(file));
+            let is_recent = |at| !wake.is_due(at + OWNER_PATIENCE);
+            !is_past(file)
+                && (inflow.is_writing || !has_gap && inflow.written_at.is_some_and(is_recent))
+        })
+    }
+
+    fn end_round(&mut self, around: &Surroundings, wake: &mut NextWake) {
+        let is_any_untried =
+            self.manifests.machines().into_iter().any(|it| around.peers.is_untried(it));
+        let longest = match self.launches.is_empty() {
+            true => around.settings.periods.look,
+            false => LONGEST_PAUSE_WHILE_LINKED,
+        };
+        let rounds = &mut self.mending;
+        rounds.is_stuck = std::mem::take(&mut rounds.has_failed) && !is_any_untried;
+        rounds.tried.clear();
+        rounds.pause = (2 * rounds.pause).max(FIRST_PAUSE).min(longest);
+        rounds.next_at = around.now + rounds.pause;
+        wake.is_due(rounds.next_at);
+        // The peers may have deleted what an old head needs.
+        self.heads.poll_soon();
+    }
+
+    fn next_rehash(&mut self) -> Option<Listed> {
+        while self.may_have_chores {
+            let doubted = self.files.iter().filter(|it| it.1.doubt.is_some());
+            let Some((file, kept)) = doubted.max_by_key(|it| it.1.doubt) else {
+                self.may_have_chores = false;
+                break;
+            };
+            let needs = self.files.find(self.heads.digest()?)?;
+            match (needs.get(file), kept.proof) {
+                (Some(listed), _) | (None, FileProof::Matches(listed))
+                    if kept.length >= listed.length =>
+                {
+                    return Some(listed);
+                }
+                // There is no hash to compare it with yet, so it must be checked when there is.
+                _ => self.files.change(file).expect("it was just seen").distrust(),
+            }
+        }
+        None
+    }
+
+    fn begin(&mut self, next: NextChore, around: &mut Surroundings) {
+        self.chore = Some(match next {
+            NextChore::Scan(log, start) => {
+                let index = self.files.get(log).and_then(|it| it.index.clone());
+                let index = index.filter(|_| start == ScanStart::EndOfIndex);
+                let index = index.unwrap_or_else(|| Box::new(LogIndex::new(self.id, log)));
+                self.read_for_chore(log, index.length, false, around);
+                VolumeChore::Scan { log, ahead: Box::new(index.scanner.clone()), index }
+            }
+            NextChore::Check(listed) => {
+                self.read_for_chore(listed.file, 0, true, around);
+                VolumeChore::Check { listed, check: Box::new(FileCheck::new(self.id, listed)) }
+            }
+            NextChore::Fetch(target) => {
+                self.mending.tried.insert(round_key(target));
+                VolumeChore::Fetch(Box::new(Fetch::new(target)))
+            }
+        });
+    }
+
+    fn read_for_chore(
+        &mut self,
+        file: FileName,
+        offset: u64,
+        is_cold: bool,
+        around: &mut Surroundings,
+    ) {
+        let op = VolumeOp::Read { file, offset, length: CHORE_PIECE.get(), is_cold };
+        self.submit(DiskTask::Chore, op, around);
+    }
+
+    /// A read that failed gives no bytes, like the end of the file.
+    pub(super) fn chore_read(&mut self, bytes: &[u8], around: &mut Surroundings) {
+        let is_full = bytes.len() == CHORE_PIECE.get();
+        match &mut self.chore {
+            Some(VolumeChore::Scan { log, index, ahead }) => {
+                let goes_on = index.read(ahead, bytes) && is_full;
+                let head = self.heads.digest().map_or(u64::MAX, counter_of);
+                index.forget_before(index.acked.min(head.max(log.counter)));
+                if goes_on {
+                    let (log, offset) = (*log, ahead.position());
+                    return self.read_for_chore(log, offset, false, around);
+                }
+            }
+            Some(VolumeChore::Check { listed, check }) => {
+                check.feed(bytes);
+                if is_full && check.missing() > 0 {
+                    let (file, offset) = (listed.file, listed.length - check.missing());
+                    return self.read_for_chore(file, offset, true, around);
+                }
+            }
+            _ => unreachable!("no other chore reads the disk"),
+        }
+        match self.end_chore(around) {
+            Some(VolumeChore::Scan { log, index, .. }) => self.scanned(log, index),
+            Some(VolumeChore::Check { listed, check }) => {
+                self.checked(listed, check.finish().is_ok(), around)
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn end_chore(&mut self, around: &mut Surroundings) -> Option<VolumeChore> {
+        self.chore.take().inspect(|_| around.turns.give_back())
+    }
+
+    fn scanned(&mut self, log: FileName, index: Box<LogIndex>) {
+        let kept = self.files.change(log).expect("a chore's file is not swept");
+        (kept.index, kept.unread) = (Some(index), None);
+        if self.heads.is_frozen {
+            self.heads.want(self.manifests.latest());
+        }
+    }
+
+    fn checked(&mut self, listed: Listed, is_sound: bool, around: &mut Surroundings) {
+        let kept = self.files.change(listed.file).expect("a chore's file is not swept");
+        kept.doubt = None;
+        kept.proof = if is_sound { FileProof::Matches(listed) } else { FileProof::Fails(listed) };
+        if !is_sound {
+            around.totals.damaged_files += 1;
+            kept.unread = (listed.file.kind == FileKind::Log).then_some(ScanStart::Beginning);
+            (self.may_have_chores, self.whole_at) = (true, None);
+        }
+    }
+}

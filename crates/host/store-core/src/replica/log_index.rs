@@ -1,0 +1,93 @@
+//! What a store knows of one log.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use tallyguard_layout::{
+    Damage, FileName, Inventory, Listed, LogScanner, Needs, Scanned, Witness, counter_of,
+};
+use tallyguard_protocol::ids::{Digest, Hash, VolumeId};
+
+/// The recent records of a log. Rot can make wrong ones, but never one whose digest is a head.
+#[derive(Debug, Clone)]
+pub(super) struct LogIndex {
+    log: FileName,
+    /// It has been fed the first `length` bytes.
+    pub scanner: LogScanner,
+    pub length: u64,
+    /// Only those that are synced.
+    records: VecDeque<IndexedRecord>,
+    /// Of the last record.
+    pub sealed: u64,
+    /// The last write that any record calls acked.
+    pub acked: u64,
+    /// What follows the last record cannot be the start of another.
+    pub is_broken: bool,
+}
+
+#[derive(Debug, Clone)]
+struct IndexedRecord {
+    digest: Digest,
+    end: u64,
+    inventory: Arc<Inventory>,
+}
+
+impl LogIndex {
+    pub fn new(volume: VolumeId, log: FileName) -> Self {
+        let (scanner, records) = (LogScanner::new(volume, log), VecDeque::new());
+        Self { log, scanner, length: 0, records, sealed: 0, acked: 0, is_broken: false }
+    }
+
+    /// Takes the owner's next bytes, and gives the records that they end. Add those once they are synced.
+    pub fn follow(&mut self, mut bytes: &[u8], records: &mut Vec<Scanned>) {
+        self.length += bytes.len() as u64;
+        while let Ok(Some(record)) = self.scanner.next_record(&mut bytes) {
+            records.push(record);
+        }
+    }
+
+    /// Takes bytes from the disk, through a scanner that is ahead of its own. It keeps only whole records,
+    /// since a crash leaves any bytes after the last. False means that the log cannot go on.
+    pub fn read(&mut self, ahead: &mut LogScanner, mut bytes: &[u8]) -> bool {
+        loop {
+            match ahead.next_record(&mut bytes) {
+                Ok(Some(record)) => {
+                    (self.length, self.is_broken) = (record.log.length, false);
+                    self.scanner.clone_from(ahead);
+                    self.add(record);
+                }
+                Ok(None) => return true,
+                Err(damage) => {
+                    self.is_broken = damage != Damage::Zeros;
+                    return false;
+                }
+            }
+        }
+    }
+
+    pub fn add(&mut self, record: Scanned) {
+        let Scanned { digest, acked, log, inventory, .. } = record;
+        (self.sealed, self.acked) = (counter_of(digest), self.acked.max(acked.unwrap_or(0)));
+        self.records.push_back(IndexedRecord { digest, end: log.length, inventory });
+    }
+
+    pub fn find(&self, digest: Digest) -> Option<Needs> {
+        let at = self.records.binary_search_by_key(&counter_of(digest), |it| counter_of(it.digest));
+        let record = Some(&self.records[at.ok()?]).filter(|it| it.digest == digest)?;
+        let log = Listed { file: self.log, length: record.end, hash: Hash(digest.0) };
+        Some(Needs { log: Some(log), inventory: record.inventory.clone() })
+    }
+
+    /// Forgets the records before this counter.
+    pub fn forget_before(&mut self, counter: u64) {
+        let count = self.records.partition_point(|it| counter_of(it.digest) < counter);
+        self.records.drain(..count);
+        self.records.shrink_to(2 * self.records.len().max(count));
+    }
+
+    pub fn testify(&self, witness: &mut Witness) {
+        if let Some(start) = self.scanner.start() {
+            witness.note_file(self.log, start);
+            witness.note_write(self.sealed, self.acked);
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Compares a volume's directory with what the store believes, and tells tools the outcome.
+//!
+//! A disk can be wiped or put back under a running store, and an idle volume would never show that.
+
+use super::files::Doubt;
+use super::{DiskTask, Replica};
+use crate::surroundings::{NextWake, Surroundings};
+use crate::{LinkNumber, ShelvedFile, VolumeOp};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tallyguard_copies::{FromStore, Shortfall};
+use tallyguard_layout::{FileName, counter_of};
+use tallyguard_protocol::ids::Digest;
+
+/// How long a tool's answer waits for the disk, or for a copy that may be only moments behind.
+const COUNT_PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub(super) struct DirectoryLooks {
+    /// While a look is outstanding, the files that it must find, with their lengths.
+    expected: Option<Vec<(FileName, u64)>>,
+    is_wanted: bool,
+    begun: u64,
+    ended: u64,
+    pub due_at: Duration,
+}
+
+/// Stands for a look that begins after this was made.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct FreshLook(u64);
+
+#[derive(Debug, Clone, Copy)]
+pub(super) struct ToolQuestion {
+    link: LinkNumber,
+    head: Digest,
+    look: FreshLook,
+    deadline: Duration,
+}
+
+impl DirectoryLooks {
+    pub fn want(&mut self) -> FreshLook {
+        self.is_wanted = true;
+        FreshLook(self.begun + 1)
+    }
+
+    pub fn has(&self, look: FreshLook) -> bool {
+        self.ended >= look.0
+    }
+
+    /// Opening the directory is a look too.
+    pub fn begin(&mut self, expected: Vec<(FileName, u64)>) {
+        (self.expected, self.is_wanted) = (Some(expected), false);
+        self.begun += 1;
+    }
+
+    pub fn end(&mut self) -> Vec<(FileName, u64)> {
+        self.ended = self.begun;
+        self.expected.take().unwrap_or_default()
+    }
+}
+
+impl Replica {
+    pub fn look_soon(&mut self) {
+        self.looks.want();
+    }
+
+    pub(super) fn look(&mut self, around: &mut Surroundings, wake: &mut NextWake) {
+        if wake.is_due(self.looks.due_at) {
+            self.looks.due_at = around.now + around.settings.periods.look;
+            wake.is_due(self.looks.due_at);
+            self.looks.want();
+        }
+        if self.looks.is_wanted && self.looks.expected.is_none() {
+            let synced = self.files.iter().filter(|it| it.1.length > 0);
+            self.looks.begin(synced.map(|(file, kept)| (file, kept.length)).collect());
+            self.submit(DiskTask::Look, VolumeOp::Look, around);
+        }
+    }
+
+    /// False if a file that the store still counts on is gone, or has shrunk.
+    pub(super) fn looked(&mut self, found: Vec<ShelvedFile>) -> bool {
+        let found = BTreeMap::from_iter(found.into_iter().map(|it| (it.file, it)));
+        self.files.doubt(|file| found.get(&file).is_some_and(|it| it.is_touched), Doubt::Suspected);
+        self.looks.end().into_iter().all(|(file, length)| {
+            let has = |length| found.get(&file).is_some_and(|it| it.length >= length);
+            self.files.get(file).is_none_or(|kept| has(length.min(kept.length)))
+        })
+    }
+
+    pub fn count(&mut self, link: LinkNumber, head: Digest, now: Duration) {
+        if self.heads.digest().is_none_or(|known| counter_of(known) < counter_of(head)) {
+            self.heads.poll_soon();
+        }
+        let (look, deadline) = (self.looks.want(), now + COUNT_PATIENCE);
+        self.counts.push(ToolQuestion { link, head, look, deadline });
+    }
+
+    pub(super) fn answer_tools(&mut self, around: &mut Surroundings, wake: &mut NextWake) {
+        for question in std::mem::take(&mut self.counts) {
+            let lacks = match self.looks.has(question.look) {
+                true => self.lack_for_a_tool(question.head),
+                false => Some(self.trouble().unwrap_or(Shortfall::Mending)),
+            };
+            if lacks == Some(Shortfall::Mending) && !wake.is_due(question.deadline) {
+                self.counts.push(question);
+            } else {
+                let status = Some(self.status(around.now));
+                around.answer(
+                    question.link,
+                    0,
+                    FromStore::Counted { volume: self.id, lacks, status },
+                );
+            }
+        }
+    }
+
+    fn lack_for_a_tool(&mut self, head: Digest) -> Option<Shortfall> {
+        let has_a_later = self.whole_at.is_some_and(|it| it.0 > counter_of(head));
+        let is_later = self.heads.digest().is_none_or(|it| counter_of(it) < counter_of(head));
+        match self.verdict_on(head) {
+            Err(Shortfall::Passed) if is_later && self.launches.is_empty() => {
+                Some(Shortfall::Behind)
+            }
+            Err(Shortfall::Passed) if !has_a_later => Some(Shortfall::Mending),
+            Ok(_) | Err(Shortfall::Passed) => {
+                let is_suspect = self.files.iter().any(|it| it.1.doubt == Some(Doubt::Suspected));
+                is_suspect.then_some(Shortfall::Mending)
+            }
+            Err(why) => Some(why),
+        }
+    }
+}

@@ -1,0 +1,434 @@
+//! One volume in one store.
+//!
+//! An input only changes what the store knows. [`Replica::advance`] then does whatever that calls for. If the
+//! disk fails or has lost files, the store ends the volume's links and opens it afresh, as after a restart.
+
+mod chores;
+mod fetch;
+mod files;
+mod heads;
+mod inflow;
+mod launches;
+mod log_index;
+mod looks;
+mod sweep;
+mod vacancy;
+
+use crate::manifests::KnownManifests;
+use crate::surroundings::{NextWake, Surroundings};
+use crate::{JobTicket, LinkNumber, ShelfJob, ShelfOp, ShelfReply, StoreOutput, VolumeOp};
+use bytes::Bytes;
+use chores::{MendingRounds, VolumeChore};
+use files::Holdings;
+use heads::HeadWatch;
+use inflow::Inflow;
+use launches::LinkedLaunch;
+use looks::{DirectoryLooks, ToolQuestion};
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+use sweep::RecordHorizon;
+use tallyguard_copies::{CopyStatus, FromStore, LinkRefusal, Shortfall};
+use tallyguard_layout::{FileName, Listed, Needs, counter_of};
+use tallyguard_protocol::copied_volume::CopiedVolume;
+use tallyguard_protocol::head_reader::ReadHead;
+use tallyguard_protocol::ids::{Digest, VolumeId};
+use tallyguard_protocol::record::Record;
+use vacancy::OwnerSigns;
+
+/// A copy that was whole this recently is only moments behind a busy owner.
+const MOMENTS: Duration = Duration::from_secs(2);
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+
+#[derive(Debug)]
+pub(crate) struct Replica {
+    id: VolumeId,
+    pub manifests: KnownManifests,
+    is_label_old: bool,
+    is_labelling: bool,
+    /// The quota that is set aside for it. None for a spare that does not stand in.
+    reserved: Option<u64>,
+    stage: ReplicaStage,
+    jobs: usize,
+    /// When the disk last failed, and how long the store then waited to open the directory again.
+    failure: Option<(Duration, Duration)>,
+    files: Holdings,
+    heads: HeadWatch,
+    /// What the last head whose record the store had needs, and that head's epoch.
+    verified: Option<(Needs, u64)>,
+    /// The store has all that the head needs.
+    is_whole: bool,
+    /// The counter of the last state that was whole here, and when it was.
+    whole_at: Option<(u64, Duration)>,
+    signs: OwnerSigns,
+    launches: BTreeMap<LinkNumber, LinkedLaunch>,
+    inflows: BTreeMap<FileName, Inflow>,
+    /// The states and files that the owner has sent, and that the store has yet to vouch for.
+    owed: Vec<(LinkNumber, Listed)>,
+    chore: Option<VolumeChore>,
+    /// False only if no file is unread or doubted.
+    may_have_chores: bool,
+    mending: MendingRounds,
+    rehash_at: Duration,
+    is_removing: bool,
+    horizon: RecordHorizon,
+    looks: DirectoryLooks,
+    counts: Vec<ToolQuestion>,
+    /// When the store will next advance it, for want of any input.
+    pub wake_at: Duration,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum ReplicaStage {
+    /// It opens the directory at this time, once its earlier jobs have ended.
+    Closed(Duration),
+    Opening,
+    /// It reads its logs, which it must do before it asks for the head.
+    Loading,
+    Open,
+    /// The volume is destroyed. It erases the directory once its earlier jobs have ended.
+    Doomed,
+    Erasing,
+    Gone,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum DiskTask {
+    Open,
+    Label,
+    Look,
+    Append(FileName),
+    Name(FileName),
+    Chore,
+    Fetch,
+    Install,
+    Remove,
+    Erase,
+    Serve { link: LinkNumber, id: u64, file: FileName, length: u32 },
+}
+
+impl Replica {
+    pub fn new(manifest: Arc<CopiedVolume>, around: &Surroundings) -> Self {
+        let (id, periods) = (manifest.id(), around.settings.periods);
+        let mut looks = DirectoryLooks::default();
+        looks.due_at = around.some_time_within(periods.look, id);
+        Self {
+            id,
+            manifests: KnownManifests::new(manifest),
+            is_label_old: false,
+            is_labelling: false,
+            reserved: None,
+            stage: ReplicaStage::Closed(around.now),
+            jobs: 0,
+            failure: None,
+            files: Holdings::default(),
+            heads: HeadWatch::default(),
+            verified: None,
+            is_whole: false,
+            whole_at: None,
+            signs: OwnerSigns::Heard(around.now),
+            launches: BTreeMap::new(),
+            inflows: BTreeMap::new(),
+            owed: Vec::new(),
+            chore: None,
+            may_have_chores: false,
+            mending: MendingRounds::default(),
+            rehash_at: around.some_time_within(periods.rehash, id),
+            is_removing: false,
+            horizon: RecordHorizon::default(),
+            looks,
+            counts: Vec::new(),
+            wake_at: Duration::MAX,
+        }
+    }
+
+    pub fn is_holder(&self) -> bool {
+        self.reserved.is_some()
+    }
+
+    pub fn is_gone(&self) -> bool {
+        self.stage == ReplicaStage::Gone
+    }
+
+    /// Takes note of a manifest, unless the store has no room for its quota.
+    pub fn admit(
+        &mut self,
+        manifest: &Arc<CopiedVolume>,
+        is_the_owners: bool,
+        around: &mut Surroundings,
+    ) -> Result<(), LinkRefusal> {
+        if matches!(self.stage, ReplicaStage::Doomed | ReplicaStage::Erasing) {
+            return Err(LinkRefusal::Destroyed);
+        }
+        let (mut manifests, machine) = (self.manifests.clone(), around.settings.machine);
+        manifests.add(manifest, is_the_owners);
+        if self.is_holder() || manifests.is_home(machine) {
+            self.reserve(manifests.space().max(self.reserved.unwrap_or(0)), around)?;
+        }
+        self.is_label_old |= manifests != self.manifests;
+        self.manifests = manifests;
+        let peers = self.manifests.machines().into_iter().filter(|it| *it != machine);
+        peers.for_each(|peer| around.peers.add(peer, around.now));
+        Ok(())
+    }
+
+    pub fn stand_in(&mut self, around: &mut Surroundings) -> Result<(), LinkRefusal> {
+        if !self.is_holder() {
+            self.reserve(self.manifests.space(), around)?;
+            self.heads.want(self.manifests.latest());
+        }
+        Ok(())
+    }
+
+    fn reserve(&mut self, space: u64, around: &mut Surroundings) -> Result<(), LinkRefusal> {
+        let more = space.saturating_sub(self.reserved.unwrap_or(0));
+        if more > 0 && around.reserved.saturating_add(more) > around.settings.capacity {
+            return Err(LinkRefusal::NoRoom);
+        }
+        (around.reserved, self.reserved) = (around.reserved + more, Some(space));
+        Ok(())
+    }
+
+    /// A copy that is on the disk already is kept, whatever the room.
+    fn keep(&mut self, around: &mut Surroundings) {
+        if !self.is_holder() {
+            self.reserved = Some(self.manifests.space());
+            around.reserved = around.reserved.saturating_add(self.manifests.space());
+        }
+    }
+
+    fn submit(&mut self, task: DiskTask, op: VolumeOp, around: &mut Surroundings) {
+        self.jobs += 1;
+        let (ticket, op) = (JobTicket(Some((self.id, task))), ShelfOp::On(self.id, op));
+        around.outputs.push_back(StoreOutput::Disk(ShelfJob { ticket, op }));
+    }
+
+    fn is_open(&self) -> bool {
+        matches!(self.stage, ReplicaStage::Loading | ReplicaStage::Open)
+    }
+
+    /// Does all that is called for, and says when it next has something to do by itself.
+    pub fn advance(&mut self, around: &mut Surroundings) -> Duration {
+        let wake = &mut NextWake::new(around.now);
+        match self.stage {
+            ReplicaStage::Closed(until) if self.jobs == 0 && wake.is_due(until) => {
+                (self.stage, self.is_label_old) = (ReplicaStage::Opening, false);
+                self.looks.begin(Vec::new());
+                self.submit(DiskTask::Open, VolumeOp::Open(self.manifests.label()), around);
+            }
+            ReplicaStage::Doomed if self.jobs == 0 => {
+                self.stage = ReplicaStage::Erasing;
+                self.submit(DiskTask::Erase, VolumeOp::Erase, around);
+            }
+            ReplicaStage::Loading if self.files.iter().any(|it| it.1.unread.is_some()) => {
+                self.do_chores(around, wake);
+            }
+            ReplicaStage::Loading | ReplicaStage::Open => {
+                self.stage = ReplicaStage::Open;
+                self.serve(around, wake);
+            }
+            _ => {}
+        }
+        self.answer_tools(around, wake);
+        wake.at
+    }
+
+    fn serve(&mut self, around: &mut Surroundings, wake: &mut NextWake) {
+        self.greet_owner(around);
+        self.verify_head();
+        self.pump(around);
+        self.pay_owner(around);
+        self.is_whole = self.heads.digest().is_some_and(|head| self.files.whole(head).is_some());
+        if let Some(head) = self.heads.digest().filter(|_| self.is_whole) {
+            self.whole_at = Some((counter_of(head), around.now));
+        }
+        self.sweep(around);
+        self.do_chores(around, wake);
+        self.answer_boots(around, wake);
+        self.tell_standbys(around, wake);
+        self.forget_old_records(around.now, wake);
+        self.look(around, wake);
+        if self.is_label_old && !self.is_labelling {
+            (self.is_label_old, self.is_labelling) = (false, true);
+            self.submit(DiskTask::Label, VolumeOp::Label(self.manifests.label()), around);
+        }
+        self.heads.poll(self.manifests.latest(), wake);
+        if self.heads.is_ready_to_ask() {
+            self.heads.ask(self.files.witness(), around);
+        }
+    }
+
+    pub fn take_reading(&mut self, ticket: u64, head: ReadHead, around: &mut Surroundings) {
+        if !self.heads.awaits(ticket) {
+            return;
+        }
+        let epoch = self.heads.known.map(|it| it.epoch);
+        match head {
+            ReadHead::Live(record) => self.heads.take(record, around),
+            ReadHead::Unborn => self.heads.take(Record::UNBORN, around),
+            ReadHead::Refused(_) => return self.heads.take_refusal(around),
+            ReadHead::Destroyed => {
+                self.heads.take_refusal(around);
+                self.close(LinkRefusal::Destroyed, around);
+                return self.stage = ReplicaStage::Doomed;
+            }
+        }
+        match self.heads.known.map(|it| it.epoch) {
+            same if same == epoch => {}
+            Some(0) => self.signs = OwnerSigns::Vacant,
+            _ => self.signs = OwnerSigns::Heard(around.now),
+        }
+        self.judge_claims(around);
+    }
+
+    /// Forgets all that rests on the disk.
+    fn close(&mut self, why: LinkRefusal, around: &mut Surroundings) {
+        self.refuse_all(why, around);
+        if let Some(VolumeChore::Fetch(fetch)) = self.end_chore(around) {
+            fetch.abandon(around);
+        }
+        self.inflows.clear();
+        (self.files, self.verified, self.mending) = Default::default();
+        (self.is_whole, self.whole_at, self.is_removing, self.is_labelling) = Default::default();
+    }
+
+    fn fail(&mut self, around: &mut Surroundings) {
+        around.totals.disk_failures += 1;
+        around.doubts_the_disk |= self.stage != ReplicaStage::Opening;
+        self.close(LinkRefusal::DiskFailed, around);
+        let recent = self.failure.filter(|(at, _)| around.now < *at + 2 * LONGEST_PAUSE);
+        let pause =
+            recent.map_or(Duration::ZERO, |it| (2 * it.1).clamp(FIRST_PAUSE, LONGEST_PAUSE));
+        self.failure = Some((around.now, pause));
+        self.stage = ReplicaStage::Closed(around.now + pause);
+    }
+
+    pub fn job_ended(
+        &mut self,
+        task: DiskTask,
+        result: io::Result<ShelfReply>,
+        around: &mut Surroundings,
+    ) {
+        self.jobs -= 1;
+        match (task, result) {
+            (DiskTask::Serve { link, id, length, .. }, Ok(ShelfReply::Bytes(bytes))) => {
+                around.answer(link, length, FromStore::Bytes { id, bytes });
+            }
+            (DiskTask::Serve { link, id, file, length }, _) => {
+                around.answer(link, length, FromStore::Bytes { id, bytes: Bytes::new() });
+                self.suspect(file);
+            }
+            // What could not be erased is found again at the next start.
+            (DiskTask::Erase, _) => {
+                around.reserved = around.reserved.saturating_sub(self.reserved.take().unwrap_or(0));
+                self.stage = ReplicaStage::Gone;
+            }
+            (DiskTask::Open, _) if self.stage != ReplicaStage::Opening => {}
+            (DiskTask::Open, Ok(ShelfReply::Files(files))) => {
+                if !files.is_empty() {
+                    self.keep(around);
+                }
+                self.looks.end();
+                (self.files, self.may_have_chores) = (Holdings::found(files), true);
+                self.stage = ReplicaStage::Loading;
+                self.heads.distrust(self.manifests.latest());
+            }
+            (DiskTask::Open, _) => self.fail(around),
+            _ if !self.is_open() => {}
+            (DiskTask::Look, Ok(ShelfReply::Files(files))) => {
+                self.may_have_chores |= files.iter().any(|it| it.is_touched);
+                if !self.looked(files) {
+                    self.fail(around);
+                }
+            }
+            (DiskTask::Chore, Ok(ShelfReply::Bytes(bytes))) => self.chore_read(&bytes, around),
+            (DiskTask::Chore, _) => self.chore_read(&[], around),
+            (DiskTask::Fetch, result) => self.fetch_job_ended(result.is_ok(), around),
+            (DiskTask::Install, Ok(_)) => self.fetch_job_ended(true, around),
+            (DiskTask::Append(file), Ok(_)) => self.appended(file, around),
+            (DiskTask::Name(file), Ok(_)) => self.named(file, around),
+            (DiskTask::Remove, Ok(_)) => self.is_removing = false,
+            // The old label still names the volume, and a full disk must not close it.
+            (DiskTask::Label, _) => self.is_labelling = false,
+            _ => self.fail(around),
+        }
+    }
+
+    /// Reads for a launch or a peer, which checks what it gets.
+    pub fn serve_read(
+        &mut self,
+        link: LinkNumber,
+        (id, file, offset, length): (u64, FileName, u64, u32),
+        around: &mut Surroundings,
+    ) {
+        self.note_read(link, around.now);
+        if self.files.get(file).is_none() {
+            return around.answer(link, length, FromStore::Bytes { id, bytes: Bytes::new() });
+        }
+        let op = VolumeOp::Read { file, offset, length: length as usize, is_cold: false };
+        self.submit(DiskTask::Serve { link, id, file, length }, op, around);
+    }
+
+    pub fn locate(&self, head: Digest) -> Option<Listed> {
+        self.files.find(head)?.log
+    }
+
+    pub fn holds(&self, head: Digest) -> bool {
+        self.files.find(head).is_some_and(|it| it.files().all(|listed| self.files.holds(listed)))
+    }
+
+    /// Why the store can vouch for no head at all.
+    fn trouble(&self) -> Option<Shortfall> {
+        match self.stage {
+            ReplicaStage::Closed(_) | ReplicaStage::Opening
+                if self.failure.is_some_and(|it| !it.1.is_zero()) =>
+            {
+                Some(Shortfall::Unusable)
+            }
+            ReplicaStage::Doomed | ReplicaStage::Erasing | ReplicaStage::Gone => {
+                Some(Shortfall::Unusable)
+            }
+            ReplicaStage::Open if !self.is_holder() => Some(Shortfall::Spare),
+            ReplicaStage::Open if self.heads.is_frozen => Some(Shortfall::Frozen),
+            ReplicaStage::Open => None,
+            _ => Some(Shortfall::Mending),
+        }
+    }
+
+    fn verdict_on(&mut self, head: Digest) -> Result<Needs, Shortfall> {
+        self.trouble().map_or(Ok(()), Err)?;
+        match self.files.whole(head) {
+            Some(needs) => Ok(needs),
+            None if self.heads.digest().is_some_and(|it| it != head) => Err(Shortfall::Passed),
+            None => Err(self.shortfall(head)),
+        }
+    }
+
+    fn shortfall(&self, head: Digest) -> Shortfall {
+        let index = self.files.log_of(head).and_then(|it| it.index.as_ref());
+        match index {
+            _ if !self.mending.is_stuck => Shortfall::Mending,
+            _ if self.files.len() == 0 => Shortfall::Nothing,
+            Some(index) if index.is_broken || index.sealed >= counter_of(head) => {
+                Shortfall::Damaged
+            }
+            _ => Shortfall::Behind,
+        }
+    }
+
+    pub fn status(&self, now: Duration) -> CopyStatus {
+        let is_whole = self.is_whole || self.whole_at.is_some_and(|it| now < it.1 + MOMENTS);
+        let head = self.heads.digest();
+        let shortfall = || head.map_or(Shortfall::Mending, |head| self.shortfall(head));
+        CopyStatus {
+            volume: self.id,
+            head,
+            lacks: self.trouble().or_else(|| (!is_whole).then(shortfall)),
+            bytes: self.bytes(),
+            space: self.manifests.space(),
+            owner: self.launches.values().find(|it| it.is_owner()).map(|it| it.machine),
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! The store's disk, or *shelf*: for each volume, a flat directory of its files and a *label*, which holds
+//! its signed manifests.
+//!
+//! No receipt rests on what a shelf says, except that a segment with a name is still the one that was hashed.
+
+use bytes::Bytes;
+use std::io;
+use tallyguard_layout::FileName;
+use tallyguard_protocol::ids::VolumeId;
+
+/// Carries out a core's operations. Any number may run at once, since no two that conflict are outstanding.
+pub trait Shelf {
+    /// Blocks until the operation has ended.
+    ///
+    /// # Errors
+    /// If the disk fails, or lacks a file or a directory that the operation needs.
+    fn run(&self, op: &ShelfOp) -> io::Result<ShelfReply>;
+}
+
+/// One operation on a shelf.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum ShelfOp {
+    /// Answered with the label of every volume.
+    Labels,
+    /// Acts on one volume's directory.
+    On(VolumeId, VolumeOp),
+}
+
+/// Unless it says otherwise, it is answered with [`ShelfReply::Done`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum VolumeOp {
+    /// Does `Label`, removes every draft, and syncs every file and the directory. Later reads must come from
+    /// the disk, since a failed sync leaves readable pages. Answered with `Files`.
+    Open(Bytes),
+    /// Makes the directory if there is none, and gives it this label, durably.
+    Label(Bytes),
+    /// Answered with `Files`. It fails if the label is gone.
+    Look,
+    /// Answered with `Bytes`, which are short at the file's end.
+    Read {
+        /// A file that has its name.
+        file: FileName,
+        /// Where to start.
+        offset: u64,
+        /// The most bytes to read.
+        length: usize,
+        /// Reads the disk and not its cache.
+        is_cold: bool,
+    },
+    /// Writes and syncs. It fails if the file is shorter than `offset`. At offset 0 it empties a draft, or
+    /// creates a log if there is none and syncs the directory.
+    Write {
+        /// The file.
+        slot: FileSlot,
+        /// Where to start.
+        offset: u64,
+        /// One after another.
+        pieces: Vec<Bytes>,
+    },
+    /// Gives a draft a file's name, in place of any such file, and syncs the directory.
+    Name(FileSlot, FileName),
+    /// Copies the whole fetched draft into a log at this offset as `Write` would, and removes the draft.
+    Splice(FileName, u64),
+    /// Removes those of the files that exist. It needs no sync.
+    Remove(Vec<FileSlot>),
+    /// Removes the whole directory, the label last.
+    Erase,
+}
+
+/// A place in a volume's directory. A *draft* is a file that has not yet been checked.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum FileSlot {
+    /// A log, or a file that was synced and hashed before it got its name.
+    Named(FileName),
+    /// The draft of a checkpoint or a segment that its owner is sending.
+    Arriving(FileName),
+    /// The draft of whatever is being fetched from a peer.
+    Fetched,
+}
+
+/// What an operation that succeeds gives back.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum ShelfReply {
+    /// In any order.
+    Labels(Vec<Bytes>),
+    /// The files that have names, in any order.
+    Files(Vec<ShelvedFile>),
+    /// What was read.
+    Bytes(Bytes),
+    /// The operation has no result.
+    Done,
+}
+
+/// A file as the disk describes it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ShelvedFile {
+    /// Its name.
+    pub file: FileName,
+    /// In bytes.
+    pub length: u64,
+    /// Something other than the shelf has changed it since the last look, as far as the shelf can tell.
+    pub is_touched: bool,
+}
+
+impl ShelfOp {
+    /// How many syncs it takes, for whoever models a disk.
+    pub fn syncs(&self) -> u32 {
+        let Self::On(_, op) = self else { return 0 };
+        match op {
+            VolumeOp::Open(_) | VolumeOp::Label(_) => 3,
+            VolumeOp::Write { slot: FileSlot::Named(_), offset: 0, .. } => 2,
+            VolumeOp::Splice(_, 0) => 2,
+            VolumeOp::Write { .. } | VolumeOp::Name(..) | VolumeOp::Splice(..) => 1,
+            VolumeOp::Look | VolumeOp::Read { .. } | VolumeOp::Remove(_) | VolumeOp::Erase => 0,
+        }
+    }
+}

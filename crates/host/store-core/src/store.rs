@@ -1,0 +1,299 @@
+//! The whole store: it admits volumes, and hands each input to the one that it concerns.
+
+use crate::manifests::manifests_in;
+use crate::replica::Replica;
+use crate::surroundings::Surroundings;
+use crate::{
+    CoreSettings, JobTicket, LinkNumber, ShelfJob, ShelfOp, ShelfReply, StoreInput, StoreOutput,
+    StoreTotals,
+};
+use bytes::Bytes;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Bound;
+use std::sync::Arc;
+use std::time::Duration;
+use tallyguard_copies::{FromStore, LinkRefusal, MAX_VOLUMES_LISTED, Shortfall, ToStore};
+use tallyguard_protocol::copied_volume::CopiedVolume;
+use tallyguard_protocol::ids::{Digest, PublicKey, VolumeId};
+use tallyguard_protocol::store_link::LinkPeer;
+
+const LABELS_PAUSE: Duration = Duration::from_secs(5);
+
+/// A store, with no socket, disk or clock.
+#[derive(Debug)]
+pub struct StoreCore {
+    pub(crate) around: Surroundings,
+    pub(crate) volumes: BTreeMap<VolumeId, Box<Replica>>,
+    /// Each volume's [`Replica::wake_at`].
+    wakes: BTreeSet<(Duration, VolumeId)>,
+    /// When to read the labels, if that has failed.
+    labels_at: Option<Duration>,
+    pub(crate) gossip: crate::gossip::GossipTimes,
+}
+
+/// Who is at the far end of a caller's link.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum StoreCaller {
+    Launch(VolumeId),
+    Peer(PublicKey),
+    Tool,
+}
+
+impl StoreCore {
+    /// Starts on whatever the shelf holds. `now` is from any clock that never goes back.
+    pub fn new(settings: CoreSettings, now: Duration) -> Self {
+        let around = Surroundings::new(settings, now);
+        let (volumes, wakes, gossip) = Default::default();
+        let mut core = Self { around, volumes, wakes, labels_at: Some(now), gossip };
+        core.handle(now, StoreInput::Tick);
+        core
+    }
+
+    /// The next thing to do. Take them all after each call that changes the core.
+    pub fn next_output(&mut self) -> Option<StoreOutput> {
+        self.around.outputs.pop_front()
+    }
+
+    /// When it next needs a [`StoreInput::Tick`]. An early one is harmless.
+    pub fn wake_at(&self) -> Option<Duration> {
+        let times = [self.wakes.first().map(|it| it.0), self.labels_at];
+        times.into_iter().flatten().chain([self.around.peers.wake_at, self.gossip.wake_at()]).min()
+    }
+
+    /// Whether it believes that it has all that `head` needs.
+    pub fn holds(&self, volume: VolumeId, head: Digest) -> bool {
+        self.volumes.get(&volume).is_some_and(|it| it.is_holder() && it.holds(head))
+    }
+
+    /// What it has done since it started.
+    pub fn totals(&self) -> StoreTotals {
+        self.around.totals
+    }
+
+    /// Takes one input.
+    pub fn handle(&mut self, now: Duration, input: StoreInput) {
+        self.around.now = now;
+        match input {
+            StoreInput::Accepted { link, peer } => self.accept(link, peer),
+            StoreInput::Request { link, message } => {
+                if let Err(why) = self.request(link, message) {
+                    self.forget(link);
+                    self.around.refuse(link, why);
+                }
+            }
+            StoreInput::Closed { link } => self.forget(link),
+            StoreInput::PeerUp(machine) => {
+                if self.around.peers.came_up(machine, now) {
+                    self.offer_to(machine);
+                }
+            }
+            StoreInput::FromPeer { machine, message } => self.hear_peer(machine, message),
+            StoreInput::PeerDown(machine) => self.around.peers.went_down(machine, now),
+            StoreInput::Head(reading) => self.with(reading.volume, |volume, around| {
+                volume.take_reading(reading.ticket, reading.head, around);
+            }),
+            StoreInput::Disk { ticket: JobTicket(None), result } => self.take_labels(result),
+            StoreInput::Disk { ticket: JobTicket(Some((volume, task))), result } => {
+                self.with(volume, |volume, around| volume.job_ended(task, result, around));
+            }
+            StoreInput::Tick => self.tick(),
+        }
+        self.spread_news();
+    }
+
+    /// Changes a volume, if the store knows it, and lets it act.
+    pub(crate) fn with(
+        &mut self,
+        id: VolumeId,
+        change: impl FnOnce(&mut Replica, &mut Surroundings),
+    ) {
+        let Some(volume) = self.volumes.get_mut(&id) else { return };
+        change(volume, &mut self.around);
+        let wake_at = volume.advance(&mut self.around);
+        if volume.is_gone() {
+            self.wakes.remove(&(volume.wake_at, id));
+            self.volumes.remove(&id);
+        } else if wake_at < volume.wake_at {
+            // A later time is found at the earlier one, so that a write moves no timer.
+            self.wakes.remove(&(volume.wake_at, id));
+            self.wakes.insert((wake_at, id));
+            volume.wake_at = wake_at;
+        }
+    }
+
+    /// Tells the volumes of whatever one of them, or a peer's link, has changed for all.
+    fn spread_news(&mut self) {
+        loop {
+            if let Some(volume) = self.around.turns.call() {
+                self.with(volume, |_, _| {});
+            } else if std::mem::take(&mut self.around.peers.have_changed) {
+                self.with_each(Replica::peers_changed);
+            } else if std::mem::take(&mut self.around.doubts_the_disk) {
+                self.with_each(Replica::look_soon);
+            } else {
+                return;
+            }
+        }
+    }
+
+    fn with_each(&mut self, change: fn(&mut Replica)) {
+        for id in Vec::from_iter(self.volumes.keys().copied()) {
+            self.with(id, |volume, _| change(volume));
+        }
+    }
+
+    fn tick(&mut self) {
+        let now = self.around.now;
+        if self.labels_at.take_if(|at| *at <= now).is_some() {
+            let job = ShelfJob { ticket: JobTicket(None), op: ShelfOp::Labels };
+            self.around.outputs.push_back(StoreOutput::Disk(job));
+        }
+        if self.around.peers.wake_at <= now {
+            self.around.peers.tick(now, &mut self.around.outputs);
+        }
+        while let Some(&(_, id)) = self.wakes.first().filter(|it| it.0 <= now) {
+            self.wakes.pop_first();
+            self.with(id, |volume, _| volume.wake_at = Duration::MAX);
+        }
+        self.gossip_if_due();
+    }
+
+    fn take_labels(&mut self, result: io::Result<ShelfReply>) {
+        let Ok(ShelfReply::Labels(labels)) = result else {
+            self.around.totals.disk_failures += 1;
+            return self.labels_at = Some(self.around.now + LABELS_PAUSE);
+        };
+        // What is on the disk is kept even if the capacity has shrunk since.
+        let capacity = std::mem::replace(&mut self.around.settings.capacity, u64::MAX);
+        for label in labels {
+            for manifest in manifests_in(&label, &self.around.settings.authority) {
+                _ = self.admit(&Arc::new(manifest));
+            }
+        }
+        self.around.settings.capacity = capacity;
+        self.with_each(|_| {});
+    }
+
+    /// Whoever calls this must then let the volume act.
+    pub(crate) fn admit(&mut self, manifest: &Arc<CopiedVolume>) -> Result<(), LinkRefusal> {
+        if let Some(volume) = self.volumes.get_mut(&manifest.id()) {
+            return volume.admit(manifest, false, &mut self.around);
+        }
+        manifest.group().zone_of(self.around.settings.machine).ok_or(LinkRefusal::NotInGroup)?;
+        let mut volume = Box::new(Replica::new(manifest.clone(), &self.around));
+        volume.admit(manifest, false, &mut self.around)?;
+        self.volumes.insert(manifest.id(), volume);
+        Ok(())
+    }
+
+    fn accept(&mut self, link: LinkNumber, peer: LinkPeer) {
+        let program = match peer {
+            LinkPeer::Store(store) => {
+                return self.around.open(link, StoreCaller::Peer(store.machine));
+            }
+            LinkPeer::Visitor => return self.around.open(link, StoreCaller::Tool),
+            LinkPeer::Program(program) => *program,
+        };
+        let (launch, machine, manifest) =
+            (program.launch, program.machine, Arc::new(program.volume));
+        let lists = |machine| manifest.group().zone_of(machine).is_some();
+        let admitted = match lists(machine) && lists(self.around.settings.machine) {
+            true => self.admit(&manifest),
+            false => Err(LinkRefusal::NotInGroup),
+        };
+        if let Err(why) = admitted {
+            return self.around.refuse(link, why);
+        }
+        self.around.open(link, StoreCaller::Launch(manifest.id()));
+        self.with(manifest.id(), |volume, around| {
+            volume.link(link, launch, machine, manifest, around)
+        });
+    }
+
+    fn forget(&mut self, link: LinkNumber) {
+        if let Some(StoreCaller::Launch(volume)) = self.around.forget(link) {
+            self.with(volume, |volume, _| volume.unlink(link));
+        }
+    }
+
+    /// The volume, if the caller may read it.
+    fn readable(&self, caller: StoreCaller, id: VolumeId) -> Option<&Replica> {
+        self.volumes.get(&id).map(|it| &**it).filter(|volume| match caller {
+            StoreCaller::Launch(own) => own == id,
+            StoreCaller::Peer(machine) => volume.manifests.lists(machine),
+            StoreCaller::Tool => false,
+        })
+    }
+
+    fn request(&mut self, link: LinkNumber, message: ToStore) -> Result<(), LinkRefusal> {
+        use StoreCaller::{Launch, Peer, Tool};
+        let Some(caller) = self.around.caller(link) else { return Ok(()) };
+        match (caller, message) {
+            (Launch(_) | Peer(_), ToStore::Read { id, volume, file, offset, length }) => {
+                self.around.owe(link, length)?;
+                match self.readable(caller, volume) {
+                    None => self.around.answer(
+                        link,
+                        length,
+                        FromStore::Bytes { id, bytes: Bytes::new() },
+                    ),
+                    Some(_) => self.with(volume, |it, around| {
+                        it.serve_read(link, (id, file, offset, length), around)
+                    }),
+                }
+            }
+            (Launch(_) | Peer(_), ToStore::Suspect { volume, file }) => {
+                if self.readable(caller, volume).is_some() {
+                    self.with(volume, |it, _| it.suspect(file));
+                }
+            }
+            (Launch(volume), message) => {
+                self.with(volume, |it, around| it.request(link, message, around))
+            }
+            (Peer(_), ToStore::Locate { volume, head }) => {
+                let log = self.readable(caller, volume).and_then(|it| it.locate(head));
+                self.around.send(link, FromStore::Located { volume, head, log });
+            }
+            (Peer(_), ToStore::Offer(volumes)) => self.answer_offer(link, volumes),
+            (Peer(machine), ToStore::Introduce { warrant, is_needed }) => {
+                self.take_introduction(machine, &warrant, is_needed);
+            }
+            (Tool, ToStore::Count { volume, head }) if self.volumes.contains_key(&volume) => {
+                self.around.owe(link, 0)?;
+                self.with(volume, |it, around| it.count(link, head, around.now));
+            }
+            (Tool, ToStore::Count { volume, .. }) => {
+                let (lacks, status) = (Some(Shortfall::Nothing), None);
+                self.around.send(link, FromStore::Counted { volume, lacks, status });
+            }
+            (Tool, ToStore::Survey { after }) => {
+                let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+                let volumes =
+                    self.volumes.range((start, Bound::Unbounded)).take(MAX_VOLUMES_LISTED);
+                let statuses = volumes.map(|it| it.1.status(self.around.now)).collect();
+                self.around.send(link, FromStore::Surveyed(statuses));
+            }
+            _ => return Err(LinkRefusal::BadRequest),
+        }
+        Ok(())
+    }
+
+    fn hear_peer(&mut self, machine: PublicKey, message: FromStore) {
+        if !self.around.peers.hear(machine, self.around.now) {
+            return;
+        }
+        match message {
+            FromStore::Bytes { id, bytes } => {
+                if let Some(&volume) = self.around.peers.reads.get(&id) {
+                    self.with(volume, |it, around| it.fetched(machine, id, bytes, around));
+                }
+            }
+            FromStore::Located { volume, head, log } => {
+                self.with(volume, |it, around| it.located(machine, head, log, around));
+            }
+            FromStore::Unknown(volumes) => self.introduce(machine, volumes),
+            _ => self.around.peers.hang_up(machine, self.around.now, &mut self.around.outputs),
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! What all of a store's volumes share.
+
+use crate::peers::PeerStores;
+use crate::store::StoreCaller;
+use crate::turns::ChoreTurns;
+use crate::{CoreSettings, LinkNumber, StoreOutput, StoreTotals};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+use tallyguard_copies::{FromStore, LinkRefusal, MAX_READ_BYTES, MAX_READS, ToStore};
+use tallyguard_protocol::ids::{PublicKey, VolumeId};
+
+#[derive(Debug)]
+pub(crate) struct Surroundings {
+    pub settings: CoreSettings,
+    pub now: Duration,
+    pub outputs: VecDeque<StoreOutput>,
+    pub peers: PeerStores,
+    pub turns: ChoreTurns,
+    pub totals: StoreTotals,
+    /// The sum of the quotas of the volumes that the store keeps.
+    pub reserved: u64,
+    links: BTreeMap<LinkNumber, CallerLink>,
+    /// A volume has lost files, so others may have too.
+    pub doubts_the_disk: bool,
+    last_number: u64,
+}
+
+#[derive(Debug)]
+struct CallerLink {
+    caller: StoreCaller,
+    reads: usize,
+    read_bytes: usize,
+}
+
+impl Surroundings {
+    pub fn new(settings: CoreSettings, now: Duration) -> Self {
+        Self {
+            settings,
+            now,
+            outputs: VecDeque::new(),
+            peers: PeerStores::default(),
+            turns: ChoreTurns::default(),
+            totals: StoreTotals::default(),
+            reserved: 0,
+            links: BTreeMap::new(),
+            doubts_the_disk: false,
+            last_number: 0,
+        }
+    }
+
+    /// Higher than any before it.
+    pub fn number(&mut self) -> u64 {
+        self.last_number += 1;
+        self.last_number
+    }
+
+    pub fn send(&mut self, link: LinkNumber, message: FromStore) {
+        self.outputs.push_back(StoreOutput::Send { link, message });
+    }
+
+    pub fn tell_peer(&mut self, machine: PublicKey, message: ToStore) {
+        self.outputs.push_back(StoreOutput::ToPeer { machine, message });
+    }
+
+    pub fn refuse(&mut self, link: LinkNumber, why: LinkRefusal) {
+        if matches!(why, LinkRefusal::NoRoom | LinkRefusal::OverQuota) {
+            self.totals.refusals_for_room += 1;
+        }
+        self.send(link, FromStore::Refused(why));
+        self.outputs.push_back(StoreOutput::Close(link));
+        self.links.remove(&link);
+    }
+
+    pub fn open(&mut self, link: LinkNumber, caller: StoreCaller) {
+        self.links.insert(link, CallerLink { caller, reads: 0, read_bytes: 0 });
+    }
+
+    pub fn caller(&self, link: LinkNumber) -> Option<StoreCaller> {
+        self.links.get(&link).map(|it| it.caller)
+    }
+
+    pub fn forget(&mut self, link: LinkNumber) -> Option<StoreCaller> {
+        self.links.remove(&link).map(|it| it.caller)
+    }
+
+    /// Counts a request that waits for the disk, and whose answer may have `bytes`.
+    pub fn owe(&mut self, link: LinkNumber, bytes: u32) -> Result<(), LinkRefusal> {
+        let link = self.links.get_mut(&link).ok_or(LinkRefusal::BadRequest)?;
+        (link.reads, link.read_bytes) = (link.reads + 1, link.read_bytes + bytes as usize);
+        let is_within = link.reads <= MAX_READS && link.read_bytes <= MAX_READ_BYTES;
+        is_within.then_some(()).ok_or(LinkRefusal::BadRequest)
+    }
+
+    /// Answers such a request, unless its link has ended.
+    pub fn answer(&mut self, link: LinkNumber, bytes: u32, message: FromStore) {
+        if let Some(open) = self.links.get_mut(&link) {
+            (open.reads, open.read_bytes) = (open.reads - 1, open.read_bytes - bytes as usize);
+            self.send(link, message);
+        }
+    }
+
+    /// A moment within the coming period, which differs between volumes and between launches of the store.
+    pub fn some_time_within(&self, period: Duration, volume: VolumeId) -> Duration {
+        let lot = blake3::hash(&[&volume.0[..], &self.settings.seed.to_le_bytes()].concat());
+        let lot = u16::from_le_bytes(*lot.as_bytes().first_chunk().expect("a hash is longer"));
+        self.now + period / (1 << 16) * (u32::from(lot) + 1)
+    }
+}
+
+/// The earliest of the times that something waits for.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct NextWake {
+    now: Duration,
+    pub at: Duration,
+}
+
+impl NextWake {
+    pub fn new(now: Duration) -> Self {
+        Self { now, at: Duration::MAX }
+    }
+
+    /// Whether `time` has come. If not, the wake is no later than that.
+    pub fn is_due(&mut self, time: Duration) -> bool {
+        if time > self.now {
+            self.at = self.at.min(time);
+        }
+        time <= self.now
+    }
+}

@@ -1,0 +1,371 @@
+//! Any number of stores in one event queue, on shelves in memory and a clock that the caller keeps.
+//!
+//! The fleet carries the stores' own links and runs their disks and timers. Its user carries the callers'
+//! messages and answers for the mesh. The same seed and calls give the same run.
+
+use crate::{
+    CoreSettings, LinkNumber, MemoryShelf, Shelf, ShelfJob, StoreCore, StoreInput, StoreOutput,
+};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+use tallyguard_copies::{FromStore, ToStore};
+use tallyguard_protocol::copied_volume::CopiedVolume;
+use tallyguard_protocol::head_reader::HeadReading;
+use tallyguard_protocol::ids::{OwnerId, PublicKey};
+use tallyguard_protocol::store_link::{LinkPeer, StorePeer};
+
+/// How long things take in a fleet.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct FleetDelays {
+    /// For each sync of a disk job.
+    pub sync: Duration,
+    /// Each disk job also takes a random time up to this, so jobs overtake each other.
+    pub disk_jitter: Duration,
+    /// One way between two stores.
+    pub network: Duration,
+}
+
+/// What a fleet's user must carry. A store is known by the number that [`StoreFleet::add`] gave.
+#[derive(Debug)]
+#[allow(missing_docs)]
+pub enum FleetOutput {
+    /// For a caller.
+    Answer { store: usize, link: LinkNumber, message: FromStore },
+    /// The store has ended a caller's link, or has died.
+    Closed { store: usize, link: LinkNumber },
+    /// Answer it with [`StoreFleet::give_reading`], unless the store has been killed since.
+    ReadHead { store: usize, volume: Arc<CopiedVolume>, ticket: u64 },
+}
+
+/// The stores, their shelves and the links between them.
+#[derive(Debug, Default)]
+pub struct StoreFleet {
+    delays: FleetDelays,
+    random: u64,
+    now: Duration,
+    stores: Vec<FleetStore>,
+    by_machine: BTreeMap<PublicKey, usize>,
+    /// In the order of their times, and then of their making.
+    events: BTreeMap<(Duration, u64), (usize, FleetEvent)>,
+    last_number: u64,
+    cuts: BTreeSet<(usize, usize)>,
+    outputs: VecDeque<FleetOutput>,
+}
+
+#[derive(Debug)]
+struct FleetStore {
+    settings: CoreSettings,
+    core: Option<StoreCore>,
+    shelf: MemoryShelf,
+    tick_at: Duration,
+    stalled_until: Duration,
+    lies: bool,
+    /// The links that it has accepted, and the store that dialled each, if one did.
+    accepted: BTreeMap<LinkNumber, Option<usize>>,
+    dialled: BTreeMap<usize, LinkNumber>,
+}
+
+#[derive(Debug)]
+enum FleetEvent {
+    Tick,
+    Job(ShelfJob),
+    Input(StoreInput),
+    /// It is lost unless the store's link to that peer is still this one.
+    OnDialled(usize, LinkNumber, StoreInput),
+}
+
+impl StoreFleet {
+    /// It has no stores yet.
+    pub fn new(delays: FleetDelays, seed: u64) -> Self {
+        Self { delays, random: seed, ..Self::default() }
+    }
+
+    /// Starts a store on an empty shelf.
+    pub fn add(&mut self, now: Duration, settings: CoreSettings) -> usize {
+        let store = self.stores.len();
+        self.by_machine.insert(settings.machine, store);
+        let (core, shelf, stalled_until, lies, accepted, dialled) = Default::default();
+        let tick_at = Duration::MAX;
+        self.stores.push(FleetStore {
+            settings,
+            core,
+            shelf,
+            tick_at,
+            stalled_until,
+            lies,
+            accepted,
+            dialled,
+        });
+        self.start(now, store);
+        store
+    }
+
+    /// Starts a store again on what its shelf holds, unless it runs.
+    pub fn start(&mut self, now: Duration, store: usize) {
+        self.run_until(now);
+        let seed = self.draw();
+        let FleetStore { core, settings, .. } = &mut self.stores[store];
+        core.get_or_insert_with(|| StoreCore::new(CoreSettings { seed, ..settings.clone() }, now));
+        self.drain(store);
+    }
+
+    /// Cuts a store's power. Each outstanding job is either lost or torn, and its links are closed.
+    pub fn kill(&mut self, now: Duration, store: usize) {
+        self.run_until(now);
+        for (_, (_, event)) in Vec::from_iter(self.events.extract_if(.., |_, it| it.0 == store)) {
+            if let FleetEvent::Job(job) = event
+                && self.draw().is_multiple_of(2)
+            {
+                self.stores[store].shelf.tear(&job.op);
+            }
+        }
+        (self.stores[store].core, self.stores[store].tick_at) = (None, Duration::MAX);
+        for link in Vec::from_iter(self.stores[store].accepted.keys().copied()) {
+            self.close(store, link);
+        }
+        for (peer, link) in std::mem::take(&mut self.stores[store].dialled) {
+            self.hang_up(store, peer, link);
+        }
+    }
+
+    /// Its core, unless it is dead.
+    pub fn core(&self, store: usize) -> Option<&StoreCore> {
+        self.stores[store].core.as_ref()
+    }
+
+    /// Its disk, which may be wiped or damaged at any time.
+    pub fn shelf(&self, store: usize) -> &MemoryShelf {
+        &self.stores[store].shelf
+    }
+
+    /// No job of the store's disk ends before `until`.
+    pub fn stall_disk(&mut self, store: usize, until: Duration) {
+        self.stores[store].stalled_until = until;
+    }
+
+    /// While it lies, the store changes a byte in each piece of a file that it gives a peer.
+    pub fn set_lying(&mut self, store: usize, lies: bool) {
+        self.stores[store].lies = lies;
+    }
+
+    /// Cuts or joins two stores. A cut link falls silent, and is broken once they are joined.
+    pub fn set_cut(&mut self, now: Duration, one: usize, other: usize, is_cut: bool) {
+        self.run_until(now);
+        for (from, to) in [(one, other), (other, one)] {
+            if is_cut {
+                self.cuts.insert((from, to));
+            } else if self.cuts.remove(&(from, to))
+                && let Some(&link) = self.stores[from].dialled.get(&to)
+            {
+                self.hang_up(from, to, link);
+                let down = StoreInput::PeerDown(self.stores[to].settings.machine);
+                self.send(to, from, FleetEvent::OnDialled(to, link, down));
+            }
+        }
+    }
+
+    /// Opens a caller's link, unless the store is dead.
+    pub fn connect(&mut self, now: Duration, store: usize, peer: LinkPeer) -> Option<LinkNumber> {
+        self.run_until(now);
+        self.core(store)?;
+        let link = LinkNumber(self.number());
+        self.stores[store].accepted.insert(link, None);
+        self.give(store, StoreInput::Accepted { link, peer });
+        Some(link)
+    }
+
+    /// Delivers a caller's message, unless its link has ended.
+    pub fn request(&mut self, now: Duration, store: usize, link: LinkNumber, message: ToStore) {
+        self.run_until(now);
+        self.give(store, StoreInput::Request { link, message });
+    }
+
+    /// Ends a caller's link from the caller's side.
+    pub fn disconnect(&mut self, now: Duration, store: usize, link: LinkNumber) {
+        self.run_until(now);
+        self.give(store, StoreInput::Closed { link });
+    }
+
+    /// Delivers the mesh's answer.
+    pub fn give_reading(&mut self, now: Duration, store: usize, reading: HeadReading) {
+        self.run_until(now);
+        self.give(store, StoreInput::Head(reading));
+    }
+
+    /// When something next happens within the fleet.
+    pub fn wake_at(&self) -> Option<Duration> {
+        self.events.first_key_value().map(|((at, _), _)| *at)
+    }
+
+    /// The next thing to carry. Take them all after each call that changes the fleet.
+    pub fn next_output(&mut self) -> Option<FleetOutput> {
+        self.outputs.pop_front()
+    }
+
+    /// Does all that is due by `now`.
+    pub fn run_until(&mut self, now: Duration) {
+        while let Some(entry) = self.events.first_entry().filter(|it| it.key().0 <= now) {
+            let ((at, _), (store, event)) = entry.remove_entry();
+            self.now = self.now.max(at);
+            let host = &mut self.stores[store];
+            match event {
+                FleetEvent::Tick if host.tick_at == at => {
+                    host.tick_at = Duration::MAX;
+                    self.give(store, StoreInput::Tick);
+                }
+                FleetEvent::Job(_) if host.stalled_until > at => {
+                    let until = host.stalled_until;
+                    self.schedule(until, store, event);
+                }
+                FleetEvent::Job(ShelfJob { ticket, op }) => {
+                    let result = host.shelf.run(&op);
+                    self.give(store, StoreInput::Disk { ticket, result });
+                }
+                FleetEvent::Input(input) => self.give(store, input),
+                FleetEvent::OnDialled(peer, link, input)
+                    if host.dialled.get(&peer) == Some(&link) =>
+                {
+                    if matches!(input, StoreInput::PeerDown(_)) {
+                        host.dialled.remove(&peer);
+                    }
+                    self.give(store, input);
+                }
+                FleetEvent::Tick | FleetEvent::OnDialled(..) => {}
+            }
+        }
+        self.now = self.now.max(now);
+    }
+
+    fn number(&mut self) -> u64 {
+        self.last_number += 1;
+        self.last_number
+    }
+
+    /// A step of a linear congruential generator, whose high bits are enough for delays.
+    fn draw(&mut self) -> u64 {
+        self.random = self.random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        self.random >> 48
+    }
+
+    fn schedule(&mut self, at: Duration, store: usize, event: FleetEvent) {
+        let number = self.number();
+        self.events.insert((at, number), (store, event));
+    }
+
+    fn send(&mut self, from: usize, to: usize, event: FleetEvent) {
+        if !self.cuts.contains(&(from, to)) && self.core(to).is_some() {
+            self.schedule(self.now + self.delays.network, to, event);
+        }
+    }
+
+    fn give(&mut self, store: usize, input: StoreInput) {
+        let FleetStore { core: Some(core), accepted, .. } = &mut self.stores[store] else { return };
+        if let StoreInput::Closed { link } = input {
+            accepted.remove(&link);
+        }
+        core.handle(self.now, input);
+        self.drain(store);
+    }
+
+    fn drain(&mut self, store: usize) {
+        while let Some(output) = self.stores[store].core.as_mut().and_then(StoreCore::next_output) {
+            self.carry_out(store, output);
+        }
+        let wake_at = self.core(store).and_then(StoreCore::wake_at);
+        if let Some(at) = wake_at.filter(|at| *at < self.stores[store].tick_at) {
+            self.stores[store].tick_at = at;
+            self.schedule(at, store, FleetEvent::Tick);
+        }
+    }
+
+    fn carry_out(&mut self, store: usize, output: StoreOutput) {
+        let link_to = |this: &Self, machine| {
+            let peer = *this.by_machine.get(&machine)?;
+            Some((peer, *this.stores[store].dialled.get(&peer)?))
+        };
+        match output {
+            StoreOutput::Send { link, message } => self.answer(store, link, message),
+            StoreOutput::Close(link) => self.close(store, link),
+            StoreOutput::Dial(machine) => self.dial(store, machine),
+            StoreOutput::ToPeer { machine, message } => {
+                if let Some((peer, link)) = link_to(self, machine) {
+                    self.send(
+                        store,
+                        peer,
+                        FleetEvent::Input(StoreInput::Request { link, message }),
+                    );
+                }
+            }
+            StoreOutput::HangUp(machine) => {
+                if let Some((peer, link)) = link_to(self, machine) {
+                    self.stores[store].dialled.remove(&peer);
+                    self.hang_up(store, peer, link);
+                }
+            }
+            StoreOutput::ReadHead { volume, ticket } => {
+                self.outputs.push_back(FleetOutput::ReadHead { store, volume, ticket });
+            }
+            StoreOutput::Disk(job) => {
+                let jitter = self.delays.disk_jitter * self.draw() as u32 / (1 << 16);
+                let at = self.now + self.delays.sync * job.op.syncs() + jitter;
+                self.schedule(at, store, FleetEvent::Job(job));
+            }
+        }
+    }
+
+    fn answer(&mut self, store: usize, link: LinkNumber, mut message: FromStore) {
+        match self.stores[store].accepted.get(&link) {
+            None => {}
+            Some(None) => self.outputs.push_back(FleetOutput::Answer { store, link, message }),
+            Some(&Some(peer)) => {
+                if let FromStore::Bytes { bytes, .. } = &mut message
+                    && let (true, [rest @ .., last]) = (self.stores[store].lies, &bytes[..])
+                {
+                    *bytes = [rest, &[!last]].concat().into();
+                }
+                let input =
+                    StoreInput::FromPeer { machine: self.stores[store].settings.machine, message };
+                self.send(store, peer, FleetEvent::OnDialled(store, link, input));
+            }
+        }
+    }
+
+    fn close(&mut self, store: usize, link: LinkNumber) {
+        match self.stores[store].accepted.remove(&link) {
+            None => {}
+            Some(None) => self.outputs.push_back(FleetOutput::Closed { store, link }),
+            Some(Some(peer)) => {
+                let down = StoreInput::PeerDown(self.stores[store].settings.machine);
+                self.send(store, peer, FleetEvent::OnDialled(store, link, down));
+            }
+        }
+    }
+
+    fn hang_up(&mut self, store: usize, peer: usize, link: LinkNumber) {
+        self.send(store, peer, FleetEvent::Input(StoreInput::Closed { link }));
+    }
+
+    fn dial(&mut self, store: usize, machine: PublicKey) {
+        let peer = self.by_machine.get(&machine).copied().filter(|it| self.core(*it).is_some());
+        let Some(peer) = peer else {
+            return self.schedule(
+                self.now,
+                store,
+                FleetEvent::Input(StoreInput::PeerDown(machine)),
+            );
+        };
+        let link = LinkNumber(self.number());
+        self.stores[store].dialled.insert(peer, link);
+        if !self.cuts.contains(&(store, peer)) {
+            self.stores[peer].accepted.insert(link, Some(store));
+            let dialler = StorePeer {
+                machine: self.stores[store].settings.machine,
+                launch: OwnerId([0; 16]),
+            };
+            let accepted = StoreInput::Accepted { link, peer: LinkPeer::Store(dialler) };
+            self.send(store, peer, FleetEvent::Input(accepted));
+            self.send(peer, store, FleetEvent::OnDialled(peer, link, StoreInput::PeerUp(machine)));
+        }
+    }
+}
