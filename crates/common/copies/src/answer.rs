@@ -53,9 +53,6 @@ pub enum FromStore {
     },
     /// Whether a standby may take the watched volume.
     Vacancy(Vacancy),
-    /// The store misses the owner's beats, and has just had an answer from the mesh. An owner that is waiting
-    /// to try the mesh again should do so now, since its epoch is vacant in half a second.
-    Missed,
     /// The answer to `Locate`.
     Located {
         /// The volume.
