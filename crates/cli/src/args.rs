@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 use tallyguard_ops::MeshDir;
 use tallyguard_ops::cell::Cell;
-use tallyguard_ops::files::config::Name;
+use tallyguard_ops::files::config::{ByteSize, Name};
 use tallyguard_ops::files::image::ImageSource;
 use tallyguard_ops::files::volume_list;
 use tallyguard_protocol::authority::Signer;
@@ -80,6 +80,33 @@ pub struct MachineArg {
     /// The name that this machine was enrolled under, if the config does not say.
     #[arg(long, value_name = "NAME", env = "TALLYGUARD_MACHINE")]
     pub machine: Option<Name>,
+}
+
+#[derive(clap::Args)]
+pub struct CopiesArg {
+    /// With 3, stores in three zones keep the volume, and it outlives any one of them.
+    #[arg(long, value_name = "1|3", value_parser = ["1", "3"], hide_possible_values = true)]
+    copies: Option<String>,
+    /// The most that the volume's files may take in each store, such as 2GiB. It can only be raised.
+    #[arg(long, value_name = "SIZE", requires = "copies")]
+    space: Option<ByteSize>,
+}
+
+impl CopiesArg {
+    pub fn is_given(&self) -> bool {
+        self.copies.is_some()
+    }
+
+    pub fn asks_for_three(&self) -> Result<bool, Failure> {
+        match (self.copies.as_deref(), self.space) {
+            (Some("1"), Some(_)) => Err(Failure::usage("--space needs --copies 3")),
+            (copies, _) => Ok(copies == Some("3")),
+        }
+    }
+
+    pub fn space(&self) -> Option<u64> {
+        self.space.map(|space| space.0)
+    }
 }
 
 #[derive(clap::Args)]

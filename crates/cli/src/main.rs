@@ -14,6 +14,7 @@ mod launch_warnings;
 mod launcher;
 mod service;
 mod stopping;
+mod store_status;
 mod table;
 mod trust;
 

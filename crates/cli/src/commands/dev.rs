@@ -23,9 +23,13 @@ pub struct Args {
     /// How many nodes a new mesh has. Of these 3, 5 or 7 vote, and any others are spares. [default: 5]
     #[arg(long, value_parser = clap::value_parser!(u8).range(3..=MAX_SEATS as i64))]
     nodes: Option<u8>,
+    /// Also run the machines host-0 and up, each with a store, for `run --copies 3`. Host i is in
+    /// zone i % 3. A mesh keeps the hosts that it has had.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(3..=60))]
+    hosts: Option<u8>,
     // Gains seeing a cell degrade and close; nothing to measure. Off, since real nodes are
     // restarted. Turn it on to rehearse failures. It has no journal entry.
-    /// Leave a node that dies dead.
+    /// Leave a node or a store that dies dead.
     #[arg(long)]
     no_restart: bool,
     /// Reopen the stopped mesh in the directory from its logs, under a new identity.
@@ -42,10 +46,19 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         let why = format!("the mesh in {:?} has {seats} nodes, and --nodes changes none", args.dir);
         return Err(Failure::usage(why).into());
     }
+    if let (Some(asked), Ok(mesh)) = (args.hosts, MeshDir::open(&args.dir))
+        && let hosts = mesh.config.hosts.len()
+        && hosts > usize::from(asked)
+        && args.recover
+    {
+        let why = format!("the mesh in {:?} has {hosts} hosts, and --hosts only adds", args.dir);
+        return Err(Failure::usage(why).into());
+    }
     let nodes = args.nodes.unwrap_or(5);
     let voters = VOTER_COUNTS.into_iter().filter(|&voters| voters <= nodes).max().unwrap_or(3);
     let options = LocalOptions {
         cells: vec![CellPlan::new(voters, nodes - voters)],
+        hosts: args.hosts.unwrap_or(0).into(),
         restart: !args.no_restart,
         ..LocalOptions::new(&args.dir, tallyguard_platform::OWN_IMAGE)
     };
@@ -69,6 +82,10 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         say(format_args!("next: tallyguard status --mesh {dir}"));
         // The manual keeps its volumes on other disks, so sharing a name would raise an alarm.
         say(format_args!("      tallyguard run kv --mesh {dir} --volume trial --disk {dir}/trial"));
+        if !mesh.hosts().is_empty() {
+            let flags = "--volume copied --copies 3 --machine host-0";
+            say(format_args!("      tallyguard run kv --mesh {dir} {flags}"));
+        }
     }
     signals.forever().next();
     Ok(())

@@ -1,11 +1,14 @@
-use crate::args::{CellArg, SignerArg, TimeoutArg, VolumesArg};
+use crate::args::{CellArg, CopiesArg, SignerArg, TimeoutArg, VolumesArg};
 use crate::output::OutputMode;
 use clap::builder::NonEmptyStringValueParser;
 use serde_json::json;
 use std::path::PathBuf;
 use tallyguard_daemon::logging;
+use tallyguard_ops::files::document::{create_dir, parent};
 use tallyguard_ops::files::image::NODE_ARGS;
 use tallyguard_ops::manifests::{self, Hints, Newness, Release, below_floors};
+use tallyguard_ops::stores::plan::store_manifest_path;
+use tallyguard_ops::stores::signing::{CopiesWanted, SpaceWanted};
 use tallyguard_ops::volumes::{old_cells, without_long_destroyed};
 use tallyguard_pack::Invocation;
 use tallyguard_protocol::ids::CellId;
@@ -31,6 +34,14 @@ enum Verb {
         #[arg(long, value_name = "FILE")]
         out: Option<PathBuf>,
     },
+    /// Sign a tallyguard binary to run as the store of any host.
+    Store {
+        #[command(flatten)]
+        image: Image,
+        /// Where to write the manifest [default: stores/store.manifest].
+        #[arg(long, value_name = "FILE")]
+        out: Option<PathBuf>,
+    },
     /// Sign a program once for each volume, pinned to the current identity of the volume's cell.
     ///
     /// With --new, each new volume is created in the cell whose tag ends its name. Without --new,
@@ -40,6 +51,8 @@ enum Verb {
     /// each of their cells whether it has been recovered since this mesh directory was written. If one does not
     /// answer, it needs --identity, unless this key has seen that identity serve and the program's
     /// security version stays as it was.
+    ///
+    /// A volume that has been given copies keeps them, with or without --copies.
     Program {
         #[command(flatten)]
         image: Image,
@@ -63,10 +76,12 @@ enum Verb {
         #[arg(long, value_name = "ID", requires = "new")]
         #[arg(value_parser = NonEmptyStringValueParser::new())]
         request: Option<String>,
+        #[command(flatten)]
+        copies: CopiesArg,
         // Gains a second program for a volume; nothing to measure. Off, so that a wrong name is
         // caught at signing. Turn it on for a checker of your own. See journal/shutting-out.md.
         /// The program only verifies disks and never claims, so the volumes may be another's.
-        #[arg(long)]
+        #[arg(long, conflicts_with = "copies")]
         verifier: bool,
         /// The present identity of a cell that cannot be reached from here, as `status --json` gives it.
         #[arg(long = "identity", value_name = "ID")]
@@ -108,6 +123,14 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             manifests::write_node(&out, &manifest)?;
             (1, hash, None, out)
         }
+        Verb::Store { image, out } => {
+            let hash = manifests::measure(&image.path)?;
+            let manifest = manifests::sign_store(&mesh, &signer, hash, image.security_version)?;
+            let out = out.unwrap_or_else(|| store_manifest_path(&mesh.path));
+            create_dir(parent(&out))?;
+            manifests::write_node(&out, &manifest)?;
+            (1, hash, None, out)
+        }
         Verb::Program {
             image,
             files,
@@ -115,6 +138,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             volumes,
             new,
             request,
+            copies,
             verifier,
             identities,
             timeout,
@@ -138,6 +162,13 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
                 vouched: &identities,
                 only_verifies: verifier,
                 out: Some(&out),
+                copies: match copies.asks_for_three()? {
+                    true => CopiesWanted::Three {
+                        space: copies.space().map_or(SpaceWanted::AsBefore, SpaceWanted::Exactly),
+                        near: None,
+                    },
+                    false => CopiesWanted::AsBefore,
+                },
                 timeout: timeout.timeout,
             };
             let volumes = match new {

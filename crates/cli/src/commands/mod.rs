@@ -24,9 +24,11 @@ mod relay;
 mod rollout;
 mod root;
 mod run;
+mod run_copies;
 mod signer;
 mod sim;
 mod status;
+mod store;
 mod volume;
 
 use crate::output::OutputMode;
@@ -55,6 +57,7 @@ pub enum CliCommand {
     Platform(platform::Args),
     Node(node::Args),
     Keeper(keeper::Args),
+    Store(store::Args),
     /// Run a host's agent, which takes its programs' requests to the mesh.
     Agent(relay::Args),
     /// Run a gateway, which packs the requests of many agents. It uses one core; run several.
@@ -71,7 +74,7 @@ pub enum CliCommand {
 impl CliCommand {
     pub fn run(self, output: OutputMode) -> anyhow::Result<()> {
         match self {
-            Self::Node(_) | Self::Keeper(_) => signals::survive_strays()?,
+            Self::Node(_) | Self::Keeper(_) | Self::Store(_) => signals::survive_strays()?,
             Self::Agent(_) | Self::Gateway(_) => signals::stop_only_when_told()?,
             Self::Dev(_) | Self::Run(_) => signals::survive_strays_but_hang_up()?,
             _ => {}
@@ -97,6 +100,7 @@ impl CliCommand {
             Self::Platform(args) => platform::run(args, output),
             Self::Node(args) => node::run(args, output),
             Self::Keeper(args) => keeper::run(args, output),
+            Self::Store(args) => store::run(args, output),
             Self::Agent(args) => relay::run(relay::RelayKind::Agent, args, output),
             Self::Gateway(args) => relay::run(relay::RelayKind::Gateway, args, output),
             Self::Order(args) => order::run(args, output),

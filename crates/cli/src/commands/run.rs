@@ -1,4 +1,5 @@
-use crate::args::{MachineArg, MeshArg, seconds};
+use super::run_copies;
+use crate::args::{CopiesArg, MachineArg, MeshArg, seconds};
 use crate::dev_time;
 use crate::failure::{self, Exit, Failure};
 use crate::launch_warnings;
@@ -8,7 +9,7 @@ use crate::stopping::{catch_stops, wait_passing_stops};
 use anyhow::{Context, Result, anyhow};
 use signal_hook::iterator::Signals;
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tallyguard_dev::{Throwaway, sample_release};
@@ -44,22 +45,25 @@ pub struct Args {
     /// The program's signed manifest, which names the volume. Any other mesh needs one.
     #[arg(long, value_name = "FILE")]
     manifest: Option<PathBuf>,
-    /// Where this host keeps the volume's sealed files. It is made if it is missing.
-    #[arg(long, value_name = "DIR")]
-    disk: PathBuf,
+    /// Where this host keeps the volume's sealed files. It is made if it is missing. A volume with
+    /// copies needs none.
+    #[arg(long, value_name = "DIR", required_unless_present_any = ["copies", "manifest"])]
+    disk: Option<PathBuf>,
+    #[command(flatten)]
+    copies: CopiesArg,
     #[command(flatten)]
     machine: MachineArg,
     /// How long the boot and each request wait for a majority of the mesh.
     #[arg(long, value_name = "SECONDS", env = "TALLYGUARD_TIMEOUT")]
     #[arg(default_value = "10", value_parser = seconds)]
     timeout: Duration,
-    /// Keep up with the volume's owner in --disk, and open the volume only when that one has ended.
+    /// Open the volume only when its owner has ended. With one copy, keep up with that in --disk.
     ///
     /// Give it to every launch of a service. See also `volume promote`.
     #[arg(long)]
     standby: bool,
     /// Have a program that keeps its own files only check --disk, and exit as `volume verify` would.
-    #[arg(long, conflicts_with = "standby")]
+    #[arg(long, conflicts_with_all = ["standby", "copies"])]
     verify: bool,
     /// SIGTERM and SIGINT are passed on to the program, which is killed if it still runs after this long.
     #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = seconds)]
@@ -107,12 +111,21 @@ fn launch(args: &Args) -> Result<(Signals, Running)> {
     dev_time::add_setting(&mesh.path, &mut settings)?;
     let launcher = Launcher::new(&mesh, &args.machine, args.timeout)?.with(&settings)?;
     let launcher = if args.verify { launcher.only_to_verify() } else { launcher };
+    if args.manifest.is_none() {
+        run_copies::check_disk(args.copies.asks_for_three()?, args.disk.as_deref())?;
+    }
     let manifest = match (&args.manifest, &args.volume) {
         (Some(path), volume) => load(path, &args.program, volume.as_deref())?,
         (None, volume) => sign(&mesh, args, volume.clone().unwrap_or_default())?,
     };
-    let disk = if args.verify { Dir::at(&args.disk) } else { Dir::create_at(&args.disk) };
-    disk.with_context(|| format!("cannot use {:?} as a disk", args.disk))?;
+    run_copies::check_flags(&manifest, &args.copies, args.disk.as_deref())?;
+    let launcher = launcher.with(&run_copies::settings(&mesh, &manifest, &args.machine)?)?;
+    let disk = match &args.disk {
+        Some(path) => if args.verify { Dir::at(path) } else { Dir::create_at(path) }
+            .with_context(|| format!("cannot use {path:?} as a disk"))?,
+        None => run_copies::no_disk()?,
+    };
+    let opened = PathBuf::from(format!("/proc/self/fd/{}", disk.as_fd().as_raw_fd()));
     let (stdin, stdout, stderr) = (io::stdin(), io::stdout(), io::stderr());
     let stdio = [stdin.as_fd(), stdout.as_fd(), stderr.as_fd()];
     let signed_paths = manifest.unverified().files().iter().map(|file| PathBuf::from(&file.name));
@@ -121,7 +134,7 @@ fn launch(args: &Args) -> Result<(Signals, Running)> {
     if args.files.is_empty() {
         files.extend(signed_paths.skip(files.len()));
     }
-    Ok((catch_stops()?, launcher.launch(&manifest, &image, &files, &args.disk, stdio)?))
+    Ok((catch_stops()?, launcher.launch(&manifest, &image, &files, &opened, stdio)?))
 }
 
 fn setting(text: &str) -> Result<(String, String), &'static str> {
@@ -157,7 +170,8 @@ fn sign(mesh: &MeshDir, args: &Args, volume: String) -> Result<SignedManifest> {
         return Err(Failure::usage(why).into());
     }
     let release = args.program.release(&args.args, &args.files)?;
-    let hints = manifests::Hints::creating_unlisted(args.timeout);
+    let copies = run_copies::wanted(mesh, &args.copies, &args.machine, &volume)?;
+    let hints = manifests::Hints { copies, ..manifests::Hints::creating_unlisted(args.timeout) };
     Ok(manifests::sign_programs(mesh, &mesh.signer(None)?, &release, &[volume], hints, |_| Ok(()))?
         .remove(0))
 }

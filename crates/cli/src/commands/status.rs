@@ -1,5 +1,6 @@
 use crate::args::{CellArg, seconds};
 use crate::output::OutputMode;
+use crate::store_status;
 use crate::table::{or_dash, table};
 use std::time::Duration;
 use tallyguard_dev::{Throwaway, with_local_details};
@@ -10,7 +11,7 @@ use tallyguard_protocol::leavers::leaver_in;
 use tallyguard_protocol::parking::PARKING_LEVEL;
 use tallyguard_protocol::status::{CellView, Condition, OLDEST_LEVEL, SeatState, SeatView};
 
-/// Show every cell's nodes, and how many more failures it can take.
+/// Show every cell's nodes, how many more failures it can take, and which stores are up.
 ///
 /// A cell counts as serving only once it has signed a fresh answer.
 #[derive(clap::Args)]
@@ -23,6 +24,13 @@ pub struct Args {
     /// How long to wait for a cell's answer [default: 30, or 5 while no node claims a majority]
     #[arg(long, value_name = "SECONDS", env = "TALLYGUARD_TIMEOUT", value_parser = seconds)]
     timeout: Option<Duration>,
+}
+
+#[derive(serde::Serialize)]
+struct WholeStatus {
+    #[serde(flatten)]
+    status: status::MeshStatus,
+    stores: Vec<store_status::StoreReport>,
 }
 
 pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
@@ -45,8 +53,10 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         cells.push(table(heading, status.cells.iter().map(summary)));
     }
     cells.extend(status.incomplete.iter().map(|why| format!("WARNING: {why}")));
+    let stores = store_status::of_mesh(&mesh, timeout)?;
+    cells.extend(store_status::describe(&stores));
     let text = if cells.is_empty() { "the config has no cell".into() } else { cells.join("\n\n") };
-    Ok(output.print(&status, text)?)
+    Ok(output.print(&WholeStatus { status, stores }, text)?)
 }
 
 fn summary(cell: &CellStatus) -> [String; 6] {

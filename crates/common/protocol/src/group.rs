@@ -9,6 +9,8 @@ use std::collections::BTreeSet;
 
 /// A volume with copies has one in each of this many zones.
 pub const COPIES: usize = 3;
+/// A cell at this level has no node of release 0.6. No node checks it, since a recovery may lower it.
+pub const COPIES_FROM_LEVEL: u8 = 7;
 /// A volume's home, and a spare.
 pub const MAX_MACHINES_IN_A_ZONE: usize = 2;
 

@@ -104,6 +104,12 @@ impl Manifest {
         }
     }
 
+    /// The same manifest, with these copies if there are any and it is a program's.
+    pub fn with_copies(self, copies: Option<Copies>) -> Self {
+        let Some((program, copies)) = self.program().ok().zip(copies) else { return self };
+        Self { role: Role::ProgramWithCopies(program.clone(), self.files().into(), copies), ..self }
+    }
+
     pub fn copies(&self) -> Option<&Copies> {
         match &self.role {
             Role::ProgramWithCopies(.., copies) => Some(copies),

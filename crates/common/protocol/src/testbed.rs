@@ -195,10 +195,7 @@ impl Testbed {
 
     /// The same program, with copies.
     pub fn with_copies(manifest: Manifest, group: StoreGroup, space: u64) -> Manifest {
-        let program = manifest.program().expect("the manifest is a program's").clone();
-        let copies = Copies { group, space, store_floors: StoreFloors::default() };
-        let role = Role::ProgramWithCopies(program, manifest.files().to_vec(), copies);
-        Manifest { role, ..manifest }
+        manifest.with_copies(Some(Copies { group, space, store_floors: StoreFloors::default() }))
     }
 
     pub fn store_manifest(origin: Origin) -> Manifest {

@@ -1,6 +1,6 @@
-//! What a node's host does: it launches the node, gives it a disk, and starts it again.
+//! What a host does for its node or its store: it launches it, gives it a disk, and starts it again.
 //!
-//! None of this is trusted. A host that does otherwise can only stop its own node.
+//! None of this is trusted. A host that does otherwise can only stop its own.
 #![forbid(unsafe_code)]
 
 pub mod adoption;
@@ -13,4 +13,5 @@ pub mod node;
 mod node_input;
 mod path_watch;
 mod restart;
+pub mod store;
 pub mod supervisor;

@@ -231,15 +231,19 @@ impl NodeJob {
     }
 
     pub(crate) fn open_log(&self) -> io::Result<OwnedFd> {
-        match &self.log {
-            Some(path) => Ok(File::options().create(true).append(true).open(path)?.into()),
-            None => io::stderr().as_fd().try_clone_to_owned(),
-        }
+        open_log(self.log.as_deref())
+    }
+}
+
+pub(crate) fn open_log(path: Option<&Path>) -> io::Result<OwnedFd> {
+    match path {
+        Some(path) => Ok(File::options().create(true).append(true).open(path)?.into()),
+        None => io::stderr().as_fd().try_clone_to_owned(),
     }
 }
 
 /// With `bind`, the name that others dial need not resolve on this machine.
-fn listen_address(dialled: &Address, bind: Option<IpAddr>) -> Result<SocketAddr> {
+pub(crate) fn listen_address(dialled: &Address, bind: Option<IpAddr>) -> Result<SocketAddr> {
     match bind {
         Some(ip) => Ok(SocketAddr::new(ip, dialled.port())),
         None => Ok(tallyguard_daemon::resolve(dialled)?),

@@ -300,7 +300,7 @@ impl Watch {
         let mut state = self.state();
         state.process = None;
         self.stopped.notify_all();
-        self.record_pid(None);
+        self.policy.record_pid(None);
         let signal = exit.as_ref().ok().and_then(ExitStatus::signal);
         match exit.as_ref().ok().and_then(|exit| u8::try_from(exit.code()?).ok()) {
             _ if state.stopping => return false,
@@ -354,17 +354,19 @@ impl Watch {
     fn publish(&self, process: NodeProcess) -> Option<Arc<NodeProcess>> {
         let mut state = self.state();
         if !state.stopping {
-            self.record_pid(Some(process.enclave.pid()));
+            self.policy.record_pid(Some(process.enclave.pid()));
             state.process = Some(Arc::new(process));
         }
         state.process.clone()
     }
+}
 
-    fn record_pid(&self, pid: Option<u32>) {
-        let Some(path) = &self.policy.pid_file else { return };
+impl Policy {
+    pub(crate) fn record_pid(&self, pid: Option<u32>) {
+        let Some(path) = &self.pid_file else { return };
         let text = pid.map_or_else(String::new, |pid| format!("{pid}\n"));
         if let Err(error) = std::fs::write(path, text) {
-            tracing::warn!(%error, ?path, "cannot record the node's process id");
+            tracing::warn!(%error, ?path, "cannot record the process id");
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The steps from an empty or stopped directory to a healthy mesh.
 
 use super::daemons::Daemons;
+use super::hosts;
 use super::lock::Lock;
 use super::opening::open_cells;
 use super::ports::Reserved;
@@ -39,6 +40,7 @@ impl LocalMesh {
         let dir = configure(&options, &mut ports)?;
         let machines = dir.config.cells.iter().flat_map(|cell| &cell.seats);
         let machines = machines.map(|seat| &*seat.machine).chain([HOST]);
+        let machines = machines.chain(dir.config.hosts.iter().map(|host| &*host.machine));
         let commands = machines.map(|name| platform_command(&options, &dir, &keys, name));
         let commands = commands.collect::<Result<_>>()?;
         let platforms = match platforms {
@@ -49,8 +51,10 @@ impl LocalMesh {
         let charters = open_cells(&options, &dir, &keys, &nodes)?;
         let relays = relay_commands(&options, &dir, &ports)?;
         let relays = Daemons::start(relays, dir.path.join("relays.log"))?;
+        let hosts = hosts::start(&options, &dir, &keys, &mut ports)?;
         let mesh = Self {
             nodes,
+            hosts,
             relays,
             platforms,
             ports,
@@ -110,6 +114,7 @@ fn configure(options: &LocalOptions, ports: &mut Reserved) -> Result<MeshDir> {
         gateways: ports.gateways.iter().map(|&gateway| gateway.into()).collect(),
         agent: RelayConfig { listen: Some(ports.agent.into()), metrics: None },
         cells,
+        hosts: hosts::configure(before.config.hosts, options.hosts, ports)?,
         ..Config::default()
     };
     replace_file(&options.dir.join(CONFIG), toml::to_string(&config)?.as_bytes(), false)?;

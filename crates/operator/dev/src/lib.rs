@@ -1,12 +1,14 @@
 //! A whole mesh on one machine, with throwaway keys: what `dev`, `demo`, `bench` and the tests run.
 //!
 //! It takes the operator's own steps, with real processes on free loopback ports. Beside the usual
-//! mesh directory it keeps `throwaway/` (every secret) and `nodes/CELL-SEAT/` (data, log and pid).
+//! mesh directory it keeps `throwaway/` (every secret), and the data, log and pid of each node and
+//! store in `nodes/CELL-SEAT/` and `hosts/MACHINE/`.
 //! Every process dies when the [`LocalMesh`] is dropped or this process is killed. They all inherit
 //! the CPU affinity of the thread that starts the mesh.
 #![forbid(unsafe_code)]
 
 mod daemons;
+mod hosts;
 mod launch;
 mod lock;
 mod opening;
@@ -17,6 +19,7 @@ mod seat;
 mod throwaway;
 
 pub use daemons::Daemons;
+pub use hosts::{DEV_SPACE, LocalHost, local_store};
 pub use options::{CellPlan, Detour, LocalOptions};
 pub use ports::Reserved;
 pub use program::{ProgramHost, sample_release};
@@ -45,6 +48,7 @@ const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct LocalMesh {
     // Fields drop in this order, so the lock outlives every process.
     nodes: Vec<LocalNode>,
+    hosts: Vec<LocalHost>,
     relays: Daemons,
     platforms: Arc<Daemons>,
     ports: Reserved,
@@ -94,6 +98,10 @@ impl LocalMesh {
     /// The first cell's seats in order, then the next cell's.
     pub fn nodes(&self) -> &[LocalNode] {
         &self.nodes
+    }
+
+    pub fn hosts(&self) -> &[LocalHost] {
+        &self.hosts
     }
 
     /// One for each cell, in the order of [`LocalOptions::cells`].

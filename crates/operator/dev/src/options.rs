@@ -18,7 +18,9 @@ pub struct LocalOptions {
     pub node: NodeImage,
     pub cells: Vec<CellPlan>,
     pub gateways: usize,
-    /// Restart a node that dies, unless [`super::LocalNode::kill`] did it.
+    /// The machines `host-0` and up, each with a store. A directory keeps those that it has had.
+    pub hosts: usize,
+    /// Restart a node or a store that dies, unless its `kill` did it.
     pub restart: bool,
     pub recovery: RecoveryRule,
     pub detour: Option<Detour>,
@@ -41,6 +43,7 @@ impl LocalOptions {
             image,
             cells: vec![CellPlan::new(5, 0)],
             gateways: 0,
+            hosts: 0,
             restart: true,
             recovery: RecoveryRule::Allowed,
             detour: None,

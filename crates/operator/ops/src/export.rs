@@ -7,6 +7,7 @@ use crate::files::document::{create_dir, exists, is_directory, list, parent, rep
 use crate::records::exported::EXPORTED;
 use crate::records::mesh_dir::{AUTHORITY, CELLS, CONFIG, MACHINES};
 use crate::records::register::Register;
+use crate::stores::plan::{plan_path, store_manifest_path};
 use crate::{MeshDir, invalid};
 use anyhow::{Context, Result};
 use std::collections::BTreeSet;
@@ -15,7 +16,7 @@ use std::path::{Path, PathBuf};
 
 /// Brings the export in `target` up to date, and returns how many files it has.
 ///
-/// It has the public keys of the seats' machines, and of `machines`.
+/// It has the public keys of the seats' machines, of the hosts with stores, and of `machines`.
 pub fn export(mesh: &MeshDir, target: &Path, machines: &[Name]) -> Result<usize> {
     let is_in_use = exists(&target.join(AUTHORITY))? || exists(&target.join(CELLS))?;
     if is_in_use && !exists(&target.join(EXPORTED))? {
@@ -48,6 +49,10 @@ pub fn export(mesh: &MeshDir, target: &Path, machines: &[Name]) -> Result<usize>
 fn needed_files(mesh: &MeshDir, machines: &[Name]) -> Result<Vec<PathBuf>> {
     let mut files = files_of_cells(&mesh.path)?;
     let seated = mesh.config.cells.iter().flat_map(|cell| &cell.seats).map(|seat| &seat.machine);
+    let seated = seated.chain(mesh.config.hosts.iter().map(|host| &host.machine));
+    for path in [plan_path(&mesh.path), store_manifest_path(&mesh.path)] {
+        files.extend(exists(&path)?.then_some(path));
+    }
     machines.iter().try_for_each(|machine| mesh.machine(machine).map(drop))?;
     let keys = seated.chain(&mesh.config.machine).chain(machines).map(|it| mesh.machine_path(it));
     for key in keys.collect::<Result<BTreeSet<_>>>()? {

@@ -22,6 +22,7 @@ pub mod reconcile;
 pub mod records;
 pub mod revocation;
 pub mod rollout;
+pub mod stores;
 pub mod succession;
 pub mod volumes;
 pub mod waiting;

@@ -4,6 +4,7 @@ use crate::error::unreadable;
 use crate::files::toml_text;
 use crate::invalid;
 use anyhow::Result;
+pub use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
@@ -26,6 +27,41 @@ pub struct Config {
     pub gateway: RelayConfig,
     #[serde(rename = "cell")]
     pub cells: Vec<CellConfig>,
+    /// This and the hosts are left out when they are empty, since release 0.6 knows neither.
+    #[serde(skip_serializing_if = "StoreConfig::is_empty")]
+    pub store: StoreConfig,
+    #[serde(rename = "host", skip_serializing_if = "Vec::is_empty")]
+    pub hosts: Vec<HostConfig>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StoreConfig {
+    pub dir: Option<PathBuf>,
+    pub manifest: Option<PathBuf>,
+    /// Where to listen, if not on the address that others dial.
+    pub bind: Option<IpAddr>,
+    pub metrics: Option<SocketAddr>,
+}
+
+impl StoreConfig {
+    fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+/// A machine that runs a store. Only the signer's copy of this decides who keeps a volume.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HostConfig {
+    pub machine: Name,
+    pub zone: String,
+    pub store: Address,
+    /// How much of its disk volumes may reserve.
+    pub capacity: ByteSize,
+    /// It is to leave its group. Its store serves until its volumes have been signed for another.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub draining: bool,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -187,7 +223,7 @@ impl Config {
         let seats = || self.cells.iter().flat_map(|cell| &cell.seats);
         let of_nodes = || seats().flat_map(|seat| [&seat.client, &seat.peer]);
         let problem = |address: &Address, why| format!("{address} cannot be dialled: {why}");
-        let dialled = of_nodes().chain(&self.gateways);
+        let dialled = of_nodes().chain(&self.gateways).chain(self.hosts.iter().map(|it| &it.store));
         let mut problems: Vec<String> = dialled
             .filter_map(|address| Some(problem(address, address.why_undialable()?)))
             .collect();
@@ -212,6 +248,8 @@ impl Config {
         distinct("cell name", config.cells.iter().map(|cell| &cell.name))?;
         let seats = config.cells.iter().flat_map(|cell| &cell.seats);
         distinct("node address", seats.flat_map(|seat| [&seat.client, &seat.peer]))?;
+        distinct("host", config.hosts.iter().map(|host| &host.machine))?;
+        distinct("store address", config.hosts.iter().map(|host| &host.store))?;
         for cell in &config.cells {
             let in_cell = |problem| format!("in cell {}, {problem}", cell.name);
             distinct("seat id", cell.seats.iter().map(|seat| seat.id)).map_err(in_cell)?;

@@ -1,6 +1,7 @@
 //! Signing what platforms may launch: a cell's nodes, and one manifest for each volume.
 
 pub mod below_floors;
+mod copies;
 pub(crate) mod first_program;
 mod named_cell;
 mod new_names;
@@ -15,11 +16,13 @@ use crate::files::image::check_executable;
 use crate::files::keys::{check_may_sign, check_name, version_to_hold};
 use crate::files::{many_files, measuring};
 use crate::records::main_key;
-use crate::records::register::{Home, Register, RegisterEntry};
+use crate::records::register::{Home, Register, RegisterEntry, SignedCopies};
+use crate::stores::signing::{CopiesWanted, GroupChooser};
 use crate::volumes::{find_missed_moves, old_cells};
 use crate::waiting::on_all_cores;
 use crate::{MeshDir, invalid};
 use anyhow::{Context, Result};
+pub use copies::{STORE_ARGS, sign_store};
 use new_names::Birthplaces;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use pins::Pins;
@@ -29,11 +32,12 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::cell::{CellRef, Origin};
+use tallyguard_protocol::group::Copies;
 use tallyguard_protocol::handshake::{MAX_HANDSHAKE, fits_in_a_hello};
 use tallyguard_protocol::ids::{CellId, Hash};
 pub use tallyguard_protocol::manifest::digest;
 use tallyguard_protocol::manifest::{
-    MAX_FILES, Manifest, MeasuredFile, Program, Role, SignedManifest,
+    MAX_FILES, Manifest, MeasuredFile, Program, Role, STORE_PROGRAM, SignedManifest,
 };
 use tallyguard_protocol::naming::Tag;
 
@@ -108,6 +112,7 @@ pub struct Hints<'a> {
     pub only_verifies: bool,
     /// Where the manifests go. Earlier ones there show the program of a volume that has none on record.
     pub out: Option<&'a Path>,
+    pub copies: CopiesWanted,
     /// For a cell that has just answered, or that has to.
     pub timeout: Duration,
 }
@@ -123,6 +128,7 @@ impl Hints<'_> {
             vouched: &[],
             only_verifies: false,
             out: None,
+            copies: CopiesWanted::AsBefore,
             timeout,
         }
     }
@@ -180,12 +186,17 @@ pub fn sign_programs(
     keep: impl FnOnce(&[SignedManifest]) -> Result<()>,
 ) -> Result<Vec<SignedManifest>> {
     volumes.iter().chain([&release.program]).try_for_each(|name| check_name(name))?;
+    if release.program == STORE_PROGRAM {
+        return Err(invalid!("{STORE_PROGRAM} is the name of the stores' floor; choose another"));
+    }
     for volume in volumes {
         let what = format_args!("the program {:?} for the volume {volume:?}", release.program);
         check_may_sign(signer, what, |limits| limits.allow_launch(&release.program, volume))?;
     }
     let named = hints.cell.map(|name| mesh.cell(Some(name))).transpose()?;
-    check_size(mesh, signer, release, volumes)?;
+    let hints =
+        if claims(release, hints) { hints } else { Hints { copies: CopiesWanted::One, ..hints } };
+    check_size(mesh, signer, release, volumes, None)?;
     old_cells::check_take_entered_only(mesh, hints.timeout)?;
     let takes_up = hints.cell_is_binding && hints.newness == Newness::Unstated;
     let vouched = named.as_ref().filter(|_| takes_up);
@@ -213,6 +224,7 @@ pub fn sign_programs(
         birthplaces.check_plain_names(mesh, signing_key, (&new, &unlisted), hints)?;
     }
     birthplaces.check_tagged_names(&unlisted, hints.timeout)?;
+    copies::check(mesh, signer, release, (&mut register, volumes), &birthplaces, hints)?;
     let owner = HeldNames::begin(mesh, volumes, &unlisted, hints)?;
     let mut settle = || {
         birthplaces.win(mesh, signer, (&owner, claimant(release, hints)), hints.timeout)?;
@@ -222,15 +234,16 @@ pub fn sign_programs(
         }
         enter_in_register(mesh, signer, release, volumes, (&birthplaces, &owner), hints)
     };
-    let homes = match settle() {
-        Ok(homes) => homes,
+    let (homes, copies): (Vec<_>, Vec<_>) = match settle() {
+        Ok(entered) => entered.into_iter().unzip(),
         Err(why) => return Err(owner.fail(why)),
     };
     let pins = pins.of(&homes)?;
-    let placed: Vec<_> = volumes.iter().zip(&homes).collect();
-    let signed = on_all_cores(&placed, |&(volume, home)| {
+    let copies = copies::to_sign(mesh, &homes, &copies)?;
+    let placed: Vec<_> = volumes.iter().zip(&homes).zip(copies).collect();
+    let signed = on_all_cores(&placed, |&((volume, home), ref copies)| {
         let (born_in, cell) = pins[home].clone();
-        signer.sign(release.manifest(volume, born_in, cell))
+        signer.sign(release.manifest(volume, born_in, cell).with_copies(copies.clone()))
     });
     owner.finish(|| keep(&signed)).map(|()| signed)
 }
@@ -259,12 +272,13 @@ fn check_size(
     signer: &Signer,
     release: &Release,
     volumes: &[String],
+    copies: Option<Copies>,
 ) -> Result<()> {
     let Some(longest) = volumes.iter().max_by_key(|name| name.len()) else { return Ok(()) };
     // Every cell's origin and identity have the same size.
     let origin = Origin { authority: mesh.authority.clone(), rules: release.image };
     let cell = CellRef { id: CellId(release.image.0), route: origin.lineage().route() };
-    if fits_in_a_hello(signer.sign(release.manifest(longest, origin, cell))) {
+    if fits_in_a_hello(signer.sign(release.manifest(longest, origin, cell).with_copies(copies))) {
         return Ok(());
     }
     Err(invalid!(
@@ -281,8 +295,8 @@ fn enter_in_register(
     volumes: &[String],
     (birthplaces, owner): (&Birthplaces, &HeldNames),
     hints: Hints,
-) -> Result<Vec<Home>> {
-    let enter = |register: &mut Register, volume: &String| {
+) -> Result<Vec<(Home, Option<SignedCopies>)>> {
+    let enter = |register: &mut Register, groups: &mut GroupChooser, volume: &String| {
         let mut entry = match register.get(volume)? {
             Some(entry) => owner.check_owns(volume, &entry).map(|()| entry)?,
             None => match &birthplaces.for_name(volume)[..] {
@@ -301,12 +315,14 @@ fn enter_in_register(
             entry.signer_serial = entry.signer_serial.max(signer.delegation.unverified().serial);
         }
         entry.request = entry.request.or(owner.request);
-        let home = entry.home;
-        register.set(volume, entry).map(|()| home)
+        let (home, copies) = (entry.home, groups.choose(register, volume, entry.copies)?);
+        entry.copies = copies.or(entry.copies);
+        register.set(volume, entry).map(|()| (home, copies))
     };
     Register::update(&mesh.path, |register| {
         register.record_release(&release.program, release.security_version);
-        volumes.iter().map(|volume| enter(register, volume)).collect()
+        let mut groups = GroupChooser::new(mesh, hints.copies)?;
+        volumes.iter().map(|volume| enter(register, &mut groups, volume)).collect()
     })
 }
 

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! tallyguard.toml   authority.json   volumes.json   volumes/XX.json   machines/NAME.pub
-//! floors/           every-cell/floors/   floor-notes/
+//! floors/           every-cell/floors/   floor-notes/   stores/plan.json   stores/store.manifest
 //! cells/NAME/       rules.json  node.manifest  proposal.json  charter.json  charter-N.json
 //!                   confirmation.json  refusal-KEY.json  floors/  receipts/  succession/
 //!                   enrolment.json  enrolled-KEY.json  signed-by-KEY.json  tag@TAG.json

@@ -442,6 +442,7 @@ fn after(mut entry: RegisterEntry, action: &Action) -> RegisterEntry {
             entry = RegisterEntry {
                 program: Some(program.clone()),
                 came_from: entry.came_from,
+                copies: entry.copies,
                 request: entry.request,
                 ..RegisterEntry::new(entry.home)
             };

@@ -6,6 +6,7 @@ use crate::asking::status::Placement;
 use crate::cell::Cell;
 use crate::policy::{admission, floors};
 use crate::records::{enrolment, exported};
+use crate::stores::signing::check_serves_copies;
 use crate::volumes::{correct_register, in_batches, inspect_each, registered, restores};
 use crate::waiting::retry;
 use crate::{MeshDir, invalid, unavailable};
@@ -27,11 +28,15 @@ use tallyguard_protocol::status::CellView;
 /// How long a new cell is given to answer, where a move can do without that.
 pub(crate) const BRIEF_TIMEOUT: Duration = Duration::from_secs(2);
 
+const REVIEW_TIMEOUT: Duration = Duration::from_secs(30);
 const PROMPT_MOVE: Duration = Duration::from_millis(50);
 
 /// The orders that bring these volumes to the cell `to`, each with the cell that it is for.
 pub fn drafts(mesh: &MeshDir, names: &[String], to: &Cell) -> Result<Vec<(Cell, Action)>> {
     enrolment::check(&mesh.path, to)?;
+    if registered(mesh, names)?.iter().any(|(_, entry)| entry.copies.is_some()) {
+        check_serves_copies(to, REVIEW_TIMEOUT)?;
+    }
     let (lineage, to) = (to.rules()?.lineage(), destination(to)?);
     in_batches(mesh, names, Some(lineage), |volumes| Action::Move {
         volumes: volumes.to_vec(),

@@ -62,10 +62,11 @@ struct Group {
 
 impl Document for RegisterShard {
     const FORMAT: &'static str = "volume register shard";
-    const VERSION: u32 = 3;
+    const VERSION: u32 = 4;
 
     fn version(&self) -> u32 {
         let version = |entry: &Arc<RegisterEntry>| match (entry.request, entry.moved_at) {
+            _ if entry.copies.is_some() => 4,
             (Some(_), _) => 3,
             (_, Some(_)) => 2,
             _ => 1,

@@ -43,9 +43,35 @@ pub struct RegisterEntry {
     pub security_version: u32,
     /// The serial of the newest key that has signed such a manifest.
     pub signer_serial: u32,
+    /// What was last signed, if it has copies.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copies: Option<SignedCopies>,
     /// The ticket of the `--request` that created it. A shard keeps it beside the entry, which many share.
     #[serde(skip)]
     pub request: Option<EntryTicket>,
+}
+
+/// Neither number ever falls.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SignedCopies {
+    /// Its number in the plan of stores.
+    pub group: u32,
+    pub space: u64,
+}
+
+/// A registered volume with copies.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct RegisteredCopies {
+    pub name: String,
+    pub home: Home,
+    pub copies: SignedCopies,
+}
+
+impl RegisteredCopies {
+    pub fn id(&self) -> VolumeId {
+        VolumeId::new(self.home.born_in, &self.name)
+    }
 }
 
 impl RegisterEntry {
@@ -57,6 +83,7 @@ impl RegisterEntry {
             program: None,
             security_version: 0,
             signer_serial: 0,
+            copies: None,
             request: None,
         }
     }
@@ -197,6 +224,13 @@ impl Register {
         })
     }
 
+    /// It reads the whole register.
+    pub fn with_copies(&self) -> Result<Vec<RegisteredCopies>> {
+        self.0.scan(|name, it| {
+            Some(RegisteredCopies { copies: it.copies?, name: name.into(), home: it.home })
+        })
+    }
+
     /// The volumes that any of these cells keeps. It reads the whole register.
     pub(crate) fn kept_by(&self, cells: &[Lineage]) -> Result<Vec<(String, Home)>> {
         self.0.scan(|name, it| cells.contains(&it.home.kept_by).then(|| (name.into(), it.home)))
@@ -223,6 +257,7 @@ impl Register {
                 entry = RegisterEntry { home, came_from, moved_at, ..entry };
             }
             entry.request = entry.request.or(theirs.request);
+            entry.copies = entry.copies.max(theirs.copies);
             entry.program = entry.program.or_else(|| theirs.program.clone());
             if entry.program == theirs.program {
                 entry.security_version = entry.security_version.max(theirs.security_version);

@@ -1,0 +1,80 @@
+//! What `run` does for a volume with copies.
+
+use crate::args::{CopiesArg, MachineArg};
+use crate::failure::Failure;
+use anyhow::Result;
+use std::path::Path;
+use tallyguard_daemon::logging::say;
+use tallyguard_dev::DEV_SPACE;
+use tallyguard_ops::MeshDir;
+use tallyguard_ops::records::register::Register;
+use tallyguard_ops::stores::hosts::StoreHosts;
+use tallyguard_ops::stores::signing::{CopiesWanted, SpaceWanted};
+use tallyguard_protocol::group::Copies;
+use tallyguard_protocol::manifest::SignedManifest;
+use tallyguard_protocol::store_settings::StoreAddresses;
+use tallyguard_sdk::enclave::Dir;
+
+/// What a `dev` mesh is to sign for `volume`.
+pub fn wanted(
+    mesh: &MeshDir,
+    flags: &CopiesArg,
+    on: &MachineArg,
+    volume: &str,
+) -> Result<CopiesWanted> {
+    if flags.asks_for_three()? {
+        let near = Some(mesh.machine(&mesh.this_machine(on.machine.clone())?)?);
+        let space = flags.space().map_or(SpaceWanted::ByDefault(DEV_SPACE.0), SpaceWanted::Exactly);
+        return Ok(CopiesWanted::Three { space, near });
+    }
+    if Register::read(&mesh.path)?.get(volume)?.is_some_and(|entry| entry.copies.is_some()) {
+        say(format_args!("warning: volume {volume:?} has been given copies; add --copies 3"));
+    }
+    Ok(CopiesWanted::One)
+}
+
+/// The flags must agree with the manifest.
+pub fn check_flags(
+    manifest: &SignedManifest,
+    flags: &CopiesArg,
+    disk: Option<&Path>,
+) -> Result<()> {
+    let signed = manifest.unverified().copies();
+    let differs = flags.asks_for_three()? != signed.is_some()
+        || flags.space().is_some_and(|space| Some(space) != signed.map(|it| it.space));
+    if flags.is_given() && differs {
+        return Err(Failure::usage("the manifest has other --copies or another --space").into());
+    }
+    check_disk(signed.is_some(), disk)
+}
+
+pub fn check_disk(has_copies: bool, disk: Option<&Path>) -> Result<()> {
+    let why = match (has_copies, disk) {
+        (true, Some(_)) => "stores keep a volume with copies, so it takes no --disk",
+        (false, None) => "a volume with one copy needs --disk",
+        _ => return Ok(()),
+    };
+    Err(Failure::usage(why).into())
+}
+
+/// Every launch has a directory. This one has been removed, so nothing can be left in it.
+pub fn no_disk() -> Result<Dir> {
+    Ok(Dir::at(tempfile::tempdir()?.path())?)
+}
+
+/// What tells a program with copies where its group's stores listen.
+pub fn settings(
+    mesh: &MeshDir,
+    manifest: &SignedManifest,
+    on: &MachineArg,
+) -> Result<Vec<(String, String)>> {
+    let Some(Copies { group, .. }) = manifest.unverified().copies() else { return Ok(Vec::new()) };
+    let (name, hosts) = (mesh.this_machine(on.machine.clone())?, StoreHosts::of(mesh)?);
+    if group.zone_of(mesh.machine(&name)?).is_none() {
+        let members = Vec::from_iter(group.machines().map(|(_, it)| hosts.name_of(it))).join(", ");
+        let why =
+            format!("the volume's stores serve only the machines {members}, and this is {name}");
+        return Err(Failure::usage(why).into());
+    }
+    Ok(vec![(StoreAddresses::SETTING.into(), hosts.only_in(group).addresses().to_string())])
+}

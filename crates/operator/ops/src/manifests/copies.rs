@@ -1,0 +1,94 @@
+//! The manifests of stores, and the copies in those of programs.
+
+use super::new_names::Birthplaces;
+use super::{Hints, Release, check_size};
+use crate::files::keys::check_may_sign;
+use crate::records::register::{Home, Register, SignedCopies};
+use crate::stores::plan::StorePlan;
+use crate::stores::signing::{GroupChooser, check_serves_copies, store_floors};
+use crate::{MeshDir, invalid};
+use anyhow::Result;
+use std::collections::{BTreeMap, BTreeSet, btree_map};
+use tallyguard_protocol::authority::Signer;
+use tallyguard_protocol::group::{Copies, StoreFloors};
+use tallyguard_protocol::ids::Hash;
+use tallyguard_protocol::manifest::{Manifest, Role, SignedManifest};
+
+pub const STORE_ARGS: [&str; 2] = ["enclave", "store"];
+
+/// Signs a `tallyguard` binary to run as the store of any host, for every cell.
+pub fn sign_store(
+    mesh: &MeshDir,
+    signer: &Signer,
+    image: Hash,
+    security_version: u32,
+) -> Result<SignedManifest> {
+    check_may_sign(signer, "a store's manifest", |_| false)?;
+    let cells = mesh.founded_cells(None)?;
+    for cell in &cells {
+        let StoreFloors { security_version: version, signer_serial } = store_floors(cell)?;
+        if security_version < version || signer.delegation.unverified().serial < signer_serial {
+            return Err(invalid!(
+                "cell {} answers only stores of security version {version} or later, signed by a \
+                 key with serial {signer_serial} or later",
+                cell.name
+            ));
+        }
+    }
+    // Only its authority counts.
+    let origin = cells[0].rules()?.origin();
+    let args = STORE_ARGS.map(String::from).into();
+    Ok(signer.sign(Manifest { image, args, security_version, origin, role: Role::Store }))
+}
+
+/// Refuses what could not be given its copies, before any name has been taken.
+pub(super) fn check(
+    mesh: &MeshDir,
+    signer: &Signer,
+    release: &Release,
+    (register, volumes): (&mut Register, &[String]),
+    birthplaces: &Birthplaces,
+    hints: Hints,
+) -> Result<()> {
+    let mut chooser = GroupChooser::new(mesh, hints.copies)?;
+    let (mut groups, mut cells_of_new_copies) = (BTreeSet::new(), BTreeSet::new());
+    for volume in volumes {
+        let entry = register.get(volume)?;
+        let before = entry.as_ref().and_then(|entry| entry.copies);
+        let Some(copies) = chooser.choose(register, volume, before)? else { continue };
+        check_may_sign(signer, format_args!("copies of the volume {volume:?}"), |_| false)?;
+        groups.insert(copies.group);
+        if before.is_none() {
+            let kept_by = entry.map(|entry| vec![entry.home.kept_by]);
+            cells_of_new_copies.extend(kept_by.unwrap_or_else(|| birthplaces.for_name(volume)));
+        }
+    }
+    let plan = StorePlan::read(&mesh.path)?;
+    for group in groups {
+        let store_floors = StoreFloors { security_version: u32::MAX, signer_serial: u32::MAX };
+        let longest = Copies { group: plan.group(group)?.clone(), space: u64::MAX, store_floors };
+        check_size(mesh, signer, release, volumes, Some(longest))?;
+    }
+    let check = |cell| check_serves_copies(&mesh.cell_on(cell)?, hints.timeout);
+    cells_of_new_copies.into_iter().map(|lineage| lineage.route()).try_for_each(check)
+}
+
+/// What each volume's manifest is to say, given its entry in the register.
+pub(super) fn to_sign(
+    mesh: &MeshDir,
+    homes: &[Home],
+    copies: &[Option<SignedCopies>],
+) -> Result<Vec<Option<Copies>>> {
+    let (plan, mut floors) = (StorePlan::read(&mesh.path)?, BTreeMap::new());
+    let in_full = |(home, copies): (&Home, &Option<SignedCopies>)| {
+        let Some(SignedCopies { group, space }) = *copies else { return Ok(None) };
+        let store_floors = match floors.entry(home.kept_by) {
+            btree_map::Entry::Occupied(known) => *known.get(),
+            btree_map::Entry::Vacant(place) => {
+                *place.insert(store_floors(&mesh.cell_on(home.kept_by.route())?)?)
+            }
+        };
+        Ok(Some(Copies { group: plan.group(group)?.clone(), space, store_floors }))
+    };
+    homes.iter().zip(copies).map(in_full).collect()
+}

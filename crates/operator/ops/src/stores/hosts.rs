@@ -1,0 +1,75 @@
+//! The hosts that the config lists, with their keys and their stores' addresses.
+
+use crate::files::config::{HostConfig, Name};
+use crate::records::mesh_dir::CONFIG;
+use crate::{MeshDir, in_parallel, invalid};
+use anyhow::Result;
+use std::ops::Deref;
+use tallyguard_protocol::group::StoreGroup;
+use tallyguard_protocol::ids::PublicKey;
+use tallyguard_protocol::store_settings::StoreAddresses;
+
+#[derive(Debug, Clone, PartialEq)]
+pub struct StoreHost {
+    pub key: PublicKey,
+    pub config: HostConfig,
+}
+
+impl Deref for StoreHost {
+    type Target = HostConfig;
+
+    fn deref(&self) -> &HostConfig {
+        &self.config
+    }
+}
+
+/// In the config's order.
+#[derive(Debug, Clone)]
+pub struct StoreHosts(pub Vec<StoreHost>);
+
+impl StoreHosts {
+    /// It fails if one has not been enrolled.
+    pub fn of(mesh: &MeshDir) -> Result<Self> {
+        let host = |config: &HostConfig| {
+            Ok(StoreHost { key: mesh.machine(&config.machine)?, config: config.clone() })
+        };
+        mesh.config.hosts.iter().map(host).collect::<Result<_>>().map(Self)
+    }
+
+    pub fn named(&self, name: &Name) -> Result<&StoreHost> {
+        let found = self.0.iter().find(|host| host.machine == *name);
+        found.ok_or_else(|| invalid!("{CONFIG} has no [[host]] with machine = \"{name}\""))
+    }
+
+    pub fn with_key(&self, key: PublicKey) -> Option<&StoreHost> {
+        self.0.iter().find(|host| host.key == key)
+    }
+
+    /// Its name, or the start of its key if the config no longer lists it.
+    pub fn name_of(&self, key: PublicKey) -> String {
+        self.with_key(key).map_or_else(|| format!("{key:.16}"), |host| host.machine.to_string())
+    }
+
+    pub fn only_in(mut self, group: &StoreGroup) -> Self {
+        self.0.retain(|host| group.zone_of(host.key).is_some());
+        self
+    }
+
+    /// A name that does not resolve is left out, and so counts as a store that is down.
+    pub fn addresses(&self) -> StoreAddresses {
+        const LOOKUPS_AT_ONCE: usize = 16;
+        let resolve = |host: &StoreHost| match tallyguard_daemon::resolve(&host.store) {
+            Ok(address) => Some((host.key, address)),
+            Err(why) => {
+                let (name, at) = (&host.machine, &host.store);
+                tallyguard_daemon::logging::say(format_args!(
+                    "warning: cannot find the store of {name} at {at}: {why}"
+                ));
+                None
+            }
+        };
+        let shares = self.0.chunks(self.0.len().div_ceil(LOOKUPS_AT_ONCE).max(1));
+        let found = in_parallel(shares, |share| Vec::from_iter(share.iter().filter_map(resolve)));
+        StoreAddresses(found.into_iter().flatten().collect())
+    }
+}

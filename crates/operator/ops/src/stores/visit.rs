@@ -1,0 +1,84 @@
+//! Asking a store what it holds. The store is attested, and the asker is not.
+
+use super::hosts::StoreHost;
+use crate::unavailable;
+use anyhow::Result;
+use std::fmt::Display;
+use std::io::{ErrorKind, Read, Write};
+use std::net::TcpStream;
+use std::time::{Duration, Instant};
+use tallyguard_copies::{CopyStatus, FromStore, StoreMessage, ToStore};
+use tallyguard_protocol::authority::Authority;
+use tallyguard_protocol::ids::VolumeId;
+use tallyguard_protocol::store_link::StoreLink;
+
+pub struct StoreVisit {
+    stream: TcpStream,
+    link: StoreLink,
+    /// For each answer.
+    timeout: Duration,
+}
+
+fn failed(why: impl Display) -> anyhow::Error {
+    unavailable!("{why}")
+}
+
+impl StoreVisit {
+    /// Returns once the store of `host` has answered. Every error is [`crate::Unavailable`].
+    pub fn open(authority: &Authority, host: &StoreHost, timeout: Duration) -> Result<Self> {
+        let address = tallyguard_daemon::resolve(&host.store).map_err(failed)?;
+        let stream = tallyguard_daemon::connect(&[address], timeout).map_err(failed)?;
+        stream.set_write_timeout(Some(timeout))?;
+        let mut visit = Self { stream, link: StoreLink::visit(authority, host.key), timeout };
+        visit.survey(Some(VolumeId([u8::MAX; 16])))?;
+        Ok(visit)
+    }
+
+    /// It goes with the next [`Self::receive`].
+    pub fn send(&mut self, message: &ToStore) {
+        self.link.send(&message.encode());
+    }
+
+    pub fn receive(&mut self) -> Result<FromStore> {
+        let (deadline, mut bytes) = (Instant::now() + self.timeout, [0; 16 << 10]);
+        loop {
+            self.stream.write_all(&self.link.take_output()).map_err(failed)?;
+            match self.link.next_message().map(|it| FromStore::decode(&it)) {
+                Some(Ok(FromStore::Refused(why))) => return Err(failed(why)),
+                Some(decoded) => return decoded.map_err(failed),
+                None => {}
+            }
+            let left = deadline.saturating_duration_since(Instant::now());
+            if left.is_zero() {
+                return Err(failed("it does not answer"));
+            }
+            self.stream.set_read_timeout(Some(left))?;
+            match self.stream.read(&mut bytes) {
+                Ok(0) => return Err(failed("it hung up")),
+                Ok(length) => self.link.receive(&bytes[..length]).map_err(failed)?,
+                Err(why)
+                    if matches!(why.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {}
+                Err(why) => return Err(failed(why)),
+            }
+        }
+    }
+
+    fn survey(&mut self, after: Option<VolumeId>) -> Result<Vec<CopyStatus>> {
+        self.send(&ToStore::Survey { after });
+        match self.receive()? {
+            FromStore::Surveyed(page) => Ok(page),
+            _ => Err(failed("it answered another question")),
+        }
+    }
+
+    /// What the store believes of each of its volumes.
+    pub fn volumes(&mut self) -> Result<Vec<CopyStatus>> {
+        let mut volumes = Vec::<CopyStatus>::new();
+        loop {
+            match self.survey(volumes.last().map(|last| last.volume))? {
+                page if page.is_empty() => return Ok(volumes),
+                page => volumes.extend(page),
+            }
+        }
+    }
+}
