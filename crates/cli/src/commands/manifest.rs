@@ -1,4 +1,5 @@
 use crate::args::{CellArg, CopiesArg, SignerArg, TimeoutArg, VolumesArg};
+use crate::failure::Failure;
 use crate::output::OutputMode;
 use clap::builder::NonEmptyStringValueParser;
 use serde_json::json;
@@ -78,6 +79,12 @@ enum Verb {
         request: Option<String>,
         #[command(flatten)]
         copies: CopiesArg,
+        // Gains a boot that takes no longer for a large volume. Off, since one write on a damaged disk makes the
+        // true one stale. Turn it on if the boot's time matters more. See journal/volume-format-4.md.
+        /// Boot without first reading the whole volume. Damage is then found by reads, and by a scrub
+        /// after the boot.
+        #[arg(long, conflicts_with = "copies")]
+        check_later: bool,
         // Gains a second program for a volume; nothing to measure. Off, so that a wrong name is
         // caught at signing. Turn it on for a checker of your own. See journal/shutting-out.md.
         /// The program only verifies disks and never claims, so the volumes may be another's.
@@ -123,6 +130,10 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             manifests::write_node(&out, &manifest)?;
             (1, hash, None, out)
         }
+        Verb::Store { .. } if let Some(cell) = args.cell.flag() => {
+            let why = format!("a store serves every cell, so leave out --cell {cell}");
+            return Err(Failure::usage(why).into());
+        }
         Verb::Store { image, out } => {
             let hash = manifests::measure(&image.path)?;
             let manifest = manifests::sign_store(&mesh, &signer, hash, image.security_version)?;
@@ -139,6 +150,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             new,
             request,
             copies,
+            check_later,
             verifier,
             identities,
             timeout,
@@ -162,6 +174,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
                 vouched: &identities,
                 only_verifies: verifier,
                 out: Some(&out),
+                checks_later: check_later,
                 copies: match copies.asks_for_three()? {
                     true => CopiesWanted::Three {
                         space: copies.space().map_or(SpaceWanted::AsBefore, SpaceWanted::Exactly),

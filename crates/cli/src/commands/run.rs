@@ -51,6 +51,12 @@ pub struct Args {
     disk: Option<PathBuf>,
     #[command(flatten)]
     copies: CopiesArg,
+    // Gains a boot that takes no longer for a large volume. Off, since one write on a damaged disk makes the
+    // true one stale. Turn it on if the boot's time matters more. See journal/volume-format-4.md.
+    /// Boot without first reading the whole volume. Damage is then found by reads, and by a scrub
+    /// after the boot.
+    #[arg(long, conflicts_with_all = ["copies", "manifest"])]
+    check_later: bool,
     #[command(flatten)]
     machine: MachineArg,
     /// How long the boot and each request wait for a majority of the mesh.
@@ -171,7 +177,11 @@ fn sign(mesh: &MeshDir, args: &Args, volume: String) -> Result<SignedManifest> {
     }
     let release = args.program.release(&args.args, &args.files)?;
     let copies = run_copies::wanted(mesh, &args.copies, &args.machine, &volume)?;
-    let hints = manifests::Hints { copies, ..manifests::Hints::creating_unlisted(args.timeout) };
+    let hints = manifests::Hints {
+        copies,
+        checks_later: args.check_later,
+        ..manifests::Hints::creating_unlisted(args.timeout)
+    };
     Ok(manifests::sign_programs(mesh, &mesh.signer(None)?, &release, &[volume], hints, |_| Ok(()))?
         .remove(0))
 }

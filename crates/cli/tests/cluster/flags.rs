@@ -46,6 +46,7 @@ fn arguments(verb: &str) -> String {
         "order move" | "order resend" => "--volume here --to cell1".into(),
         "order submit" => "skip.order".into(),
         "manifest node" => image,
+        "manifest store" => image,
         "manifest program" => format!("{image} --name kv --volume here --out manifests"),
         "volume inspect" | "volume name" => "here".into(),
         "volume verify" | "volume promote" => "here --disk .".into(),
@@ -128,7 +129,8 @@ fn no_verb_passes_over_a_flag_of_its_group() {
                 "{words}: {stderr}"
             );
             if flag == "--cell"
-                && !["order revoke-machine", "order reconcile", "cell rebalance"].contains(&&*name)
+                && !["order revoke-machine", "order reconcile", "cell rebalance", "manifest store"]
+                    .contains(&&*name)
             {
                 let mut exported = command(&mesh, &format!("{name} {}", arguments(&name)));
                 run(exported.env("TALLYGUARD_CELL", "nonesuch")).fails(2, "nonesuch");

@@ -35,6 +35,8 @@ pub enum Role {
     ProgramWithCopies(Program, Vec<MeasuredFile>, Copies),
     /// Keeps copies of volumes, for any cell of the mesh. It gets no volume's key.
     Store,
+    /// A program with one copy, whose boot does not first read the whole volume.
+    ProgramThatChecksLater(Program, Vec<MeasuredFile>),
 }
 
 /// The name under which a cell keeps the floor on stores' security versions.
@@ -92,14 +94,17 @@ impl Manifest {
         match &self.role {
             Role::Program(program)
             | Role::ProgramWithFiles(program, _)
-            | Role::ProgramWithCopies(program, ..) => Ok(program),
+            | Role::ProgramWithCopies(program, ..)
+            | Role::ProgramThatChecksLater(program, _) => Ok(program),
             Role::Node | Role::Store => Err(Untrusted::Role("a program")),
         }
     }
 
     pub fn files(&self) -> &[MeasuredFile] {
         match &self.role {
-            Role::ProgramWithFiles(_, files) | Role::ProgramWithCopies(_, files, _) => files,
+            Role::ProgramWithFiles(_, files)
+            | Role::ProgramWithCopies(_, files, _)
+            | Role::ProgramThatChecksLater(_, files) => files,
             Role::Node | Role::Store | Role::Program(_) => &[],
         }
     }
@@ -113,8 +118,22 @@ impl Manifest {
     pub fn copies(&self) -> Option<&Copies> {
         match &self.role {
             Role::ProgramWithCopies(.., copies) => Some(copies),
-            Role::Node | Role::Store | Role::Program(_) | Role::ProgramWithFiles(..) => None,
+            _ => None,
         }
+    }
+
+    /// The same manifest, with the waiver if it is `wanted` and for a program with one copy.
+    pub fn checking_later(self, wanted: bool) -> Self {
+        let Some(program) = self.program().ok().filter(|_| wanted && self.copies().is_none())
+        else {
+            return self;
+        };
+        Self { role: Role::ProgramThatChecksLater(program.clone(), self.files().into()), ..self }
+    }
+
+    /// Whether the operator has waived the reading of the whole volume before a boot claims it.
+    pub fn checks_later(&self) -> bool {
+        matches!(self.role, Role::ProgramThatChecksLater(..))
     }
 
     pub fn volume_id(&self) -> Result<VolumeId, Untrusted> {

@@ -59,7 +59,7 @@ impl Standpoint {
         let kind = match &manifest.role {
             Role::Store => EndKind::Store(machine),
             Role::ProgramWithCopies(.., copies) => EndKind::Program(machine, copies.clone().into()),
-            Role::Node | Role::Program(_) | Role::ProgramWithFiles(..) => EndKind::Visitor,
+            _ => EndKind::Visitor,
         };
         Self { authority: manifest.origin.authority.clone(), kind }
     }

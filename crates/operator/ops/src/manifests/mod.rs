@@ -113,6 +113,8 @@ pub struct Hints<'a> {
     /// Where the manifests go. Earlier ones there show the program of a volume that has none on record.
     pub out: Option<&'a Path>,
     pub copies: CopiesWanted,
+    /// See [`Manifest::checks_later`]. It does nothing to a volume with copies.
+    pub checks_later: bool,
     /// For a cell that has just answered, or that has to.
     pub timeout: Duration,
 }
@@ -129,6 +131,7 @@ impl Hints<'_> {
             only_verifies: false,
             out: None,
             copies: CopiesWanted::AsBefore,
+            checks_later: false,
             timeout,
         }
     }
@@ -243,7 +246,8 @@ pub fn sign_programs(
     let placed: Vec<_> = volumes.iter().zip(&homes).zip(copies).collect();
     let signed = on_all_cores(&placed, |&((volume, home), ref copies)| {
         let (born_in, cell) = pins[home].clone();
-        signer.sign(release.manifest(volume, born_in, cell).with_copies(copies.clone()))
+        let manifest = release.manifest(volume, born_in, cell).with_copies(copies.clone());
+        signer.sign(manifest.checking_later(hints.checks_later))
     });
     owner.finish(|| keep(&signed)).map(|()| signed)
 }

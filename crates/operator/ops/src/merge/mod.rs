@@ -19,6 +19,7 @@ use crate::records::mesh_dir::{AUTHORITY, CELLS, CONFIG, MACHINES, cells_on_file
 use crate::records::receipts::Receipts;
 use crate::records::register::Register;
 use crate::records::{directory, floor_notes, floor_records, main_key};
+use crate::stores::plan::{STORES, StorePlan};
 use crate::volumes::redirects;
 use crate::{MeshDir, checkup, invalid};
 use anyhow::Result;
@@ -51,8 +52,10 @@ pub struct Merge {
 /// Works out what `copy` adds. It `is_trusted` if no host can have written to it.
 pub fn plan(mesh: &MeshDir, copy: &Path, is_trusted: bool) -> Result<Merge> {
     let floors = [floor_records::DIR, floor_records::EVERY_CELL, floor_notes::DIR];
-    for part in
-        [CONFIG, AUTHORITY, MACHINES, CELLS].into_iter().chain(floors).chain(Register::PARTS)
+    for part in [CONFIG, AUTHORITY, MACHINES, CELLS, STORES]
+        .into_iter()
+        .chain(floors)
+        .chain(Register::PARTS)
     {
         check_is_plain(&copy.join(part))?;
     }
@@ -75,6 +78,7 @@ pub fn plan(mesh: &MeshDir, copy: &Path, is_trusted: bool) -> Result<Merge> {
     merge.redirects(mesh, copy)?;
     merge.gone_files(mesh, copy)?;
     merge.config(mesh, copy)?;
+    merge.plan_of_stores(mesh, copy)?;
     merge.register(mesh, copy)?;
     Ok(merge)
 }
@@ -115,6 +119,26 @@ impl Merge {
             self.take(format!("{path:?}"), move || {
                 create_dir(parent(&path)).and_then(|()| create_file(&path, &content, false))
             });
+        }
+        Ok(())
+    }
+
+    /// The register names groups by their numbers, so those must mean the same in both.
+    fn plan_of_stores(&mut self, mesh: &MeshDir, copy: &Path) -> Result<()> {
+        if !self.is_trusted {
+            return Ok(());
+        }
+        let (ours, theirs, path) =
+            (StorePlan::read(&mesh.path)?, StorePlan::read(copy)?, mesh.path.clone());
+        match (ours.extends(&theirs), theirs.extends(&ours)) {
+            (true, _) => {}
+            (_, true) => self.take("later groups of stores".into(), move || theirs.save(&path)),
+            _ => {
+                return Err(invalid!(
+                    "the two directories have planned different groups of stores under one number; \
+                     run `tallyguard stores plan` in only one directory"
+                ));
+            }
         }
         Ok(())
     }
