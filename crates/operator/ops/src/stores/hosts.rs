@@ -1,12 +1,13 @@
 //! The hosts that the config lists, with their keys and their stores' addresses.
 
 use crate::files::config::{HostConfig, Name};
+use crate::records::floor_records;
 use crate::records::mesh_dir::CONFIG;
 use crate::{MeshDir, in_parallel, invalid};
 use anyhow::Result;
 use std::ops::Deref;
 use tallyguard_protocol::group::StoreGroup;
-use tallyguard_protocol::ids::PublicKey;
+use tallyguard_protocol::ids::{MachineTag, PublicKey};
 use tallyguard_protocol::store_settings::StoreAddresses;
 
 #[derive(Debug, Clone, PartialEq)]
@@ -34,6 +35,14 @@ impl StoreHosts {
             Ok(StoreHost { key: mesh.machine(&config.machine)?, config: config.clone() })
         };
         mesh.config.hosts.iter().map(host).collect::<Result<_>>().map(Self)
+    }
+
+    /// Those that are neither draining nor revoked.
+    pub fn staying(mesh: &MeshDir) -> Result<Self> {
+        let revoked = floor_records::all_on_file(&mesh.path)?.revoked;
+        let mut hosts = Self::of(mesh)?;
+        hosts.0.retain(|host| !host.draining && !revoked.contains(&MachineTag::new(host.key)));
+        Ok(hosts)
     }
 
     pub fn named(&self, name: &Name) -> Result<&StoreHost> {

@@ -8,13 +8,12 @@ use super::plan::StorePlan;
 use super::signing::GroupLoads;
 use crate::MeshDir;
 use crate::files::spelling;
-use crate::records::floor_records;
 use crate::records::register::Register;
 use anyhow::Result;
 use bytesize::ByteSize;
 use std::collections::{BTreeMap, VecDeque};
 use tallyguard_protocol::group::{COPIES, GroupZone, MAX_MACHINES_IN_A_ZONE, StoreGroup};
-use tallyguard_protocol::ids::{MachineTag, PublicKey};
+use tallyguard_protocol::ids::PublicKey;
 
 /// What one run has done, and what it could not.
 #[derive(Debug, Default)]
@@ -31,7 +30,7 @@ pub struct Replanning {
 
 /// Brings the plan up to date with the config's hosts.
 pub fn replan(mesh: &MeshDir) -> Result<Replanning> {
-    let staying = staying_hosts(mesh)?;
+    let staying = StoreHosts::staying(mesh)?.0;
     for (at, host) in staying.iter().enumerate() {
         let earlier = || staying[..at].iter().map(|it| it.zone.as_str());
         if earlier().all(|zone| zone != host.zone) {
@@ -49,14 +48,6 @@ pub fn replan(mesh: &MeshDir) -> Result<Replanning> {
         }
         Ok(outcome)
     })
-}
-
-/// The hosts that are neither draining nor revoked.
-pub fn staying_hosts(mesh: &MeshDir) -> Result<Vec<StoreHost>> {
-    let revoked = floor_records::all_on_file(&mesh.path)?.revoked;
-    let mut hosts = StoreHosts::of(mesh)?.0;
-    hosts.retain(|host| !host.draining && !revoked.contains(&MachineTag::new(host.key)));
-    Ok(hosts)
 }
 
 /// By zone.

@@ -2,7 +2,6 @@
 
 use super::hosts::StoreHosts;
 use super::plan::StorePlan;
-use super::planner::staying_hosts;
 use crate::asking::leader::Leader;
 use crate::cell::Cell;
 use crate::records::floor_records;
@@ -184,8 +183,7 @@ impl<'a> GroupChooser<'a> {
 
     fn rooms(&mut self, register: &Register) -> Result<&mut BTreeMap<u32, GroupRoom>> {
         if self.rooms.is_none() {
-            let (hosts, staying) =
-                (StoreHosts::of(self.mesh)?, StoreHosts(staying_hosts(self.mesh)?));
+            let (hosts, staying) = (StoreHosts::of(self.mesh)?, StoreHosts::staying(self.mesh)?);
             let loads = GroupLoads::read(register, &self.plan)?;
             let room = |group: &StoreGroup| GroupRoom {
                 free: capacity_of(group, &hosts).saturating_sub(loads.of(group.number).reserved),
