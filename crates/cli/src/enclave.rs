@@ -17,6 +17,7 @@ pub fn entry() -> Option<fn() -> ExitCode> {
                 crate::allocator::keep_large_blocks_off_the_heap();
                 tallyguard_node::main(DefaultPlatform::default())
             }),
+            "store" => Some(|| tallyguard_store::main(DefaultPlatform::default())),
             "verify" => Some(tallyguard_samples::verifier::main),
             name => tallyguard_samples::sample(name)
                 .or(controls::entry(name))

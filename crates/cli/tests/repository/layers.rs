@@ -24,6 +24,7 @@ const PRODUCT: &[&str] = &[
     "cell/node-core",
     "host/store-core",
     "common/daemon",
+    "host/store",
     "cell/control",
     "cell/node",
     "host/relay",

@@ -1,0 +1,275 @@
+//! A store's directory: `<volume's id>/manifests`, and beside that the volume's files under their own names.
+//!
+//! Each operation opens its file afresh. That costs a few microseconds beside a sync, and a write then fails if
+//! the file has been deleted or put back, where one to an open file would succeed.
+
+use bytes::Bytes;
+use rustix::fs::{Advice, AtFlags, Mode, OFlags};
+use rustix::io::Errno;
+use std::collections::HashMap;
+use std::fs::{File, Metadata};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
+use std::num::NonZeroU64;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::{Arc, Mutex, MutexGuard};
+use tallyguard_enclave::Dir;
+use tallyguard_layout::FileName;
+use tallyguard_protocol::ids::VolumeId;
+use tallyguard_store_core::{
+    FileSlot, MAX_LABEL, Shelf, ShelfOp, ShelfReply, ShelvedFile, VolumeOp,
+};
+
+const LABEL: &str = "manifests";
+const DRAFT_SUFFIX: &str = ".draft";
+/// What is copied between two syncs, so that no other volume's sync waits behind much.
+const SPLICE_PIECE: u64 = 1 << 20;
+
+/// The shelf of a real store.
+#[derive(Debug)]
+pub struct DirShelf {
+    root: Dir,
+    volumes: Mutex<HashMap<VolumeId, Arc<VolumeShelf>>>,
+}
+
+#[derive(Debug)]
+struct VolumeShelf {
+    dir: Dir,
+    marks: Mutex<HashMap<FileName, ChangeMark>>,
+}
+
+/// How a file looked when the shelf last changed it or looked at it.
+#[derive(Debug, Clone, Copy, Default)]
+struct ChangeMark {
+    /// Its inode and change time. None while the shelf is changing it.
+    stamp: Option<(u64, i64, i64)>,
+    is_touched: bool,
+}
+
+impl ChangeMark {
+    fn compare(&mut self, found: &Metadata) {
+        if let Some(stamp) = &mut self.stamp {
+            self.is_touched |= std::mem::replace(stamp, stamp_of(found)) != stamp_of(found);
+        }
+    }
+}
+
+fn stamp_of(found: &Metadata) -> (u64, i64, i64) {
+    (found.ino(), found.ctime(), found.ctime_nsec())
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder panics")
+}
+
+fn name_of(slot: FileSlot) -> String {
+    match slot {
+        FileSlot::Named(file) => file.to_string(),
+        FileSlot::Arriving(file) => format!("{file}{DRAFT_SUFFIX}"),
+        FileSlot::Fetched => format!("fetched{DRAFT_SUFFIX}"),
+    }
+}
+
+fn read_label(dir: &Dir) -> io::Result<Bytes> {
+    let mut label = Vec::new();
+    dir.open(LABEL)?.take(MAX_LABEL as u64).read_to_end(&mut label)?;
+    Ok(label.into())
+}
+
+impl DirShelf {
+    /// It keeps its volumes in `root`.
+    pub fn new(root: Dir) -> Self {
+        Self { root, volumes: Mutex::default() }
+    }
+
+    fn subdirectory(&self, name: &str) -> io::Result<Dir> {
+        let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        Dir::from_fd(rustix::fs::openat(&self.root, name, flags, Mode::empty())?)
+    }
+
+    /// A volume whose label is lost is introduced again by its peers or its program.
+    fn labels(&self) -> io::Result<Vec<Bytes>> {
+        let names = self.root.list()?.into_iter().filter(|it| it.parse::<VolumeId>().is_ok());
+        Ok(names.filter_map(|name| read_label(&self.subdirectory(&name).ok()?).ok()).collect())
+    }
+
+    fn make(&self, volume: VolumeId) -> io::Result<Arc<VolumeShelf>> {
+        let (name, parent) = (volume.to_string(), self.root.prepare_sync()?);
+        match rustix::fs::mkdirat(&self.root, &name, Mode::from_raw_mode(0o755)) {
+            Ok(()) | Err(Errno::EXIST) => parent.sync()?,
+            Err(error) => return Err(error.into()),
+        }
+        let shelf =
+            Arc::new(VolumeShelf { dir: self.subdirectory(&name)?, marks: Mutex::default() });
+        lock(&self.volumes).insert(volume, shelf.clone());
+        Ok(shelf)
+    }
+
+    fn erase(&self, volume: VolumeId) -> io::Result<()> {
+        lock(&self.volumes).remove(&volume);
+        let dir = self.subdirectory(&volume.to_string())?;
+        let is_ours =
+            |name: &&String| FileName::parse(name).is_some() || name.ends_with(DRAFT_SUFFIX);
+        dir.list()?.iter().filter(is_ours).try_for_each(|name| dir.remove_if_present(name))?;
+        dir.remove_if_present(LABEL)?;
+        Ok(rustix::fs::unlinkat(&self.root, volume.to_string(), AtFlags::REMOVEDIR)?)
+    }
+}
+
+impl Shelf for DirShelf {
+    fn run(&self, op: &ShelfOp) -> io::Result<ShelfReply> {
+        let ShelfOp::On(volume, op) = op else { return self.labels().map(ShelfReply::Labels) };
+        let opened = || lock(&self.volumes).get(volume).cloned().ok_or(ErrorKind::NotFound);
+        match op {
+            VolumeOp::Open(label) => return self.make(*volume)?.open(label).map(ShelfReply::Files),
+            VolumeOp::Look => return opened()?.look().map(ShelfReply::Files),
+            &VolumeOp::Read { file, offset, length, is_cold } => {
+                return opened()?.read(file, offset, length, is_cold).map(ShelfReply::Bytes);
+            }
+            VolumeOp::Label(label) => opened()?.label(label)?,
+            VolumeOp::Write { slot, offset, pieces } => {
+                opened()?.write(*slot, *offset, |file| match &pieces[..] {
+                    [piece] => file.write_all_at(piece, *offset),
+                    pieces => file.write_all_at(&pieces.concat(), *offset),
+                })?
+            }
+            VolumeOp::Name(draft, file) => opened()?.name(*draft, *file)?,
+            VolumeOp::Splice(log, offset) => opened()?.splice(*log, *offset)?,
+            VolumeOp::Remove(slots) => opened()?.remove(slots)?,
+            VolumeOp::Erase => self.erase(*volume)?,
+        }
+        Ok(ShelfReply::Done)
+    }
+}
+
+impl VolumeShelf {
+    fn open(&self, label: &Bytes) -> io::Result<Vec<ShelvedFile>> {
+        let directory = self.dir.prepare_sync()?;
+        for name in self.dir.list()? {
+            if name.ends_with(DRAFT_SUFFIX) {
+                self.dir.remove_if_present(&name)?;
+            } else if let Some(parsed) = FileName::parse(&name)
+                && let Some(file) = self.dir.open_if_regular(&name)?
+            {
+                file.sync_data()?;
+                rustix::fs::fadvise(&file, 0, None, Advice::DontNeed)?;
+                let stamp = Some(stamp_of(&file.metadata()?));
+                lock(&self.marks).insert(parsed, ChangeMark { stamp, is_touched: false });
+            }
+        }
+        match read_label(&self.dir) {
+            Ok(old) if old == label => {}
+            // A full disk must not keep the store from serving what it has.
+            Ok(_) => _ = self.label(label),
+            Err(_) => self.label(label)?,
+        }
+        directory.sync()?;
+        self.look()
+    }
+
+    fn label(&self, label: &[u8]) -> io::Result<()> {
+        let (draft, directory) = (format!("{LABEL}{DRAFT_SUFFIX}"), self.dir.prepare_sync()?);
+        self.dir.remove_if_present(&draft)?;
+        let file = self.dir.create(&draft)?;
+        file.write_all_at(label, 0)?;
+        file.sync_data()?;
+        self.dir.rename(&draft, LABEL)?;
+        directory.sync()
+    }
+
+    fn look(&self) -> io::Result<Vec<ShelvedFile>> {
+        self.dir.check_in_place()?;
+        self.dir.open(LABEL)?;
+        let mut files = Vec::new();
+        for name in self.dir.list()? {
+            let Some(file) = FileName::parse(&name) else { continue };
+            // The lock keeps a write from beginning and ending between the look and the comparison.
+            let mut marks = lock(&self.marks);
+            let Some(opened) = self.dir.open_if_regular(&name)? else { continue };
+            let found = opened.metadata()?;
+            let is_touched = marks.get_mut(&file).is_some_and(|mark| {
+                mark.compare(&found);
+                std::mem::take(&mut mark.is_touched)
+            });
+            files.push(ShelvedFile { file, length: found.len(), is_touched });
+        }
+        Ok(files)
+    }
+
+    fn read(&self, file: FileName, offset: u64, length: usize, is_cold: bool) -> io::Result<Bytes> {
+        let mut file = self.dir.open(&file.to_string())?;
+        if is_cold {
+            rustix::fs::fadvise(&file, offset, NonZeroU64::new(length as u64), Advice::DontNeed)?;
+        }
+        file.seek(SeekFrom::Start(offset))?;
+        let mut bytes = Vec::with_capacity(length);
+        file.take(length as u64).read_to_end(&mut bytes)?;
+        Ok(bytes.into())
+    }
+
+    fn write(
+        &self,
+        slot: FileSlot,
+        offset: u64,
+        write: impl FnOnce(&File) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let (name, log) =
+            (name_of(slot), if let FileSlot::Named(log) = slot { Some(log) } else { None });
+        let directory =
+            (offset == 0 && log.is_some()).then(|| self.dir.prepare_sync()).transpose()?;
+        if offset == 0 && log.is_none() {
+            self.dir.remove_if_present(&name)?;
+        }
+        let file = match self.dir.open_to_rewrite(&name) {
+            Err(error) if offset == 0 && error.kind() == ErrorKind::NotFound => {
+                self.dir.create(&name)?
+            }
+            opened => opened?,
+        };
+        let found = file.metadata()?;
+        if found.len() < offset {
+            let why = format!("the file {:?} has been cut short", self.dir.path().join(name));
+            return Err(io::Error::new(ErrorKind::NotFound, why));
+        }
+        if let Some(log) = log {
+            let mut marks = lock(&self.marks);
+            let mark = marks.entry(log).or_default();
+            mark.compare(&found);
+            mark.stamp = None;
+        }
+        write(&file)?;
+        log.map_or(Ok(()), |log| self.mark(log, &file))?;
+        file.sync_data()?;
+        directory.map_or(Ok(()), |it| it.sync())
+    }
+
+    fn mark(&self, name: FileName, file: &File) -> io::Result<()> {
+        let stamp = stamp_of(&file.metadata()?);
+        lock(&self.marks).entry(name).or_default().stamp = Some(stamp);
+        Ok(())
+    }
+
+    fn name(&self, draft: FileSlot, file: FileName) -> io::Result<()> {
+        let (directory, opened) = (self.dir.prepare_sync()?, self.dir.open(&name_of(draft))?);
+        lock(&self.marks).remove(&file);
+        self.dir.rename(&name_of(draft), &file.to_string())?;
+        self.mark(file, &opened)?;
+        directory.sync()
+    }
+
+    fn splice(&self, log: FileName, offset: u64) -> io::Result<()> {
+        let draft = self.dir.open(&name_of(FileSlot::Fetched))?;
+        self.write(FileSlot::Named(log), offset, |mut file| {
+            file.seek(SeekFrom::Start(offset))?;
+            while io::copy(&mut (&draft).take(SPLICE_PIECE), &mut file)? == SPLICE_PIECE {
+                file.sync_data()?;
+            }
+            Ok(())
+        })?;
+        self.remove(&[FileSlot::Fetched])
+    }
+
+    fn remove(&self, slots: &[FileSlot]) -> io::Result<()> {
+        lock(&self.marks).retain(|file, _| !slots.contains(&FileSlot::Named(*file)));
+        slots.iter().try_for_each(|slot| self.dir.remove_if_present(&name_of(*slot)))
+    }
+}

@@ -1,0 +1,17 @@
+//! A store's process: the sockets, directory, threads and metrics round `tallyguard-store-core`.
+//!
+//! One thread runs the core and every socket, and never waits for a disk or a handshake. So a slow disk holds
+//! up no beat and no other link. Reads and writes have a pool of threads each, so a read waits for no sync.
+#![forbid(unsafe_code)]
+#![warn(missing_docs)]
+
+mod agent_link;
+mod dir_shelf;
+mod launch;
+mod links;
+mod metrics;
+mod shell;
+mod workers;
+
+pub use dir_shelf::DirShelf;
+pub use launch::main;

@@ -1,0 +1,342 @@
+//! The thread that runs the core and every socket.
+
+use crate::DirShelf;
+use crate::agent_link::AgentLink;
+use crate::links::{FarEnd, LinkTable};
+use crate::metrics::StoreMetrics;
+use crate::workers::{ShellMail, StoreWorkers, WorkerNews};
+use mio::net::TcpListener;
+use mio::{Events, Interest, Poll, Token};
+use std::convert::Infallible;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tallyguard_copies::{FromStore, StoreMessage, ToStore};
+use tallyguard_io::RateLimit;
+use tallyguard_protocol::head_reader::{HeadReader, ReadHead};
+use tallyguard_protocol::keys::Secret;
+use tallyguard_protocol::store_link::{LinkError, LinkPeer, StoreLink};
+use tallyguard_protocol::store_settings::{StoreAddresses, StoreSettings};
+use tallyguard_protocol::token::Credentials;
+use tallyguard_store_core::{CoreSettings, LinkNumber, StoreCore, StoreInput, StoreOutput};
+
+const LISTENER: Token = Token(0);
+const MAIL: Token = Token(1);
+const AGENT: Token = Token(2);
+/// What one link may bring in a turn, before the others have theirs.
+const READ_SIZE: usize = 256 << 10;
+const ACCEPTS_IN_A_TURN: usize = 16;
+const MAX_EVENTS: usize = 16 << 10;
+const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(500);
+const WARNING_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct StoreShell {
+    core: StoreCore,
+    credentials: Arc<Credentials>,
+    addresses: StoreAddresses,
+    poll: Poll,
+    listener: TcpListener,
+    may_accept: bool,
+    links: LinkTable,
+    agent: AgentLink,
+    mail: ShellMail,
+    workers: StoreWorkers,
+    metrics: Arc<StoreMetrics>,
+    buffer: Box<[u8]>,
+    started: Instant,
+    now: Duration,
+    housekeeping_at: Duration,
+    warnings: RateLimit,
+}
+
+fn number_of(token: Token) -> LinkNumber {
+    LinkNumber(token.0 as u64)
+}
+
+fn token_of(link: LinkNumber) -> Token {
+    Token(link.0 as usize)
+}
+
+impl StoreShell {
+    pub fn new(
+        credentials: Credentials,
+        settings: &StoreSettings,
+        core: CoreSettings,
+        listener: std::net::TcpListener,
+        shelf: DirShelf,
+        metrics: Arc<StoreMetrics>,
+    ) -> io::Result<Self> {
+        let (poll, credentials) = (Poll::new()?, Arc::new(credentials));
+        listener.set_nonblocking(true)?;
+        let mut listener = TcpListener::from_std(listener);
+        poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
+        let mail = ShellMail::new(poll.registry(), MAIL)?;
+        let reader = HeadReader::new(credentials.clone(), &Secret::random());
+        Ok(Self {
+            core: StoreCore::new(core, Duration::ZERO),
+            credentials,
+            addresses: settings.stores.clone(),
+            poll,
+            listener,
+            may_accept: true,
+            links: LinkTable::new(AGENT),
+            agent: AgentLink::new(reader, settings.agent, AGENT),
+            workers: StoreWorkers::start(shelf, &mail, &metrics)?,
+            mail,
+            metrics,
+            buffer: vec![0; READ_SIZE].into(),
+            started: Instant::now(),
+            now: Duration::ZERO,
+            housekeeping_at: Duration::ZERO,
+            warnings: RateLimit::new(10 * WARNING_INTERVAL, Instant::now()),
+        })
+    }
+
+    pub fn mail(&self) -> ShellMail {
+        self.mail.clone()
+    }
+
+    pub fn run(mut self) -> io::Result<Infallible> {
+        let mut events = Events::with_capacity(MAX_EVENTS);
+        self.give(StoreInput::Tick);
+        loop {
+            // Only a poll that began after this moment can show that nothing had come by then.
+            let polled_at = self.started.elapsed();
+            let wake_at = [self.core.wake_at(), self.agent.wake_at()].into_iter().flatten();
+            let timeout = match self.may_accept || !self.links.ready.is_empty() {
+                true => Duration::ZERO,
+                false => {
+                    wake_at.fold(self.housekeeping_at, Duration::min).saturating_sub(polled_at)
+                }
+            };
+            match self.poll.poll(&mut events, Some(timeout)) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+                outcome => outcome?,
+            }
+            self.now = self.started.elapsed();
+            events.iter().for_each(|event| self.note(event));
+            self.turn(polled_at)?;
+        }
+    }
+
+    fn note(&mut self, event: &mio::event::Event) {
+        match event.token() {
+            LISTENER => self.may_accept = true,
+            MAIL => {}
+            AGENT => self.agent.note(event),
+            token => {
+                let Some(link) = self.links.get(token) else { return };
+                link.socket.note(event);
+                if !link.socket.unsent.is_empty() {
+                    self.links.unflushed.insert(token);
+                }
+                self.links.ready.insert(token);
+            }
+        }
+    }
+
+    fn turn(&mut self, polled_at: Duration) -> io::Result<()> {
+        for news in self.mail.take() {
+            match news {
+                WorkerNews::Disk(ticket, result) => self.give(StoreInput::Disk { ticket, result }),
+                WorkerNews::Greeted(token, outcome) => self.greeted(token, outcome),
+                WorkerNews::Addresses(addresses) => self.addresses = addresses,
+                WorkerNews::DirectoryLost(error) => return Err(error),
+            }
+        }
+        // Receipts leave before anything else takes the thread's time.
+        self.flush();
+        for token in std::mem::take(&mut self.links.ready) {
+            if self.hear(token).is_none() {
+                self.drop_link(token);
+            }
+        }
+        self.read_heads();
+        if self.core.wake_at().is_some_and(|at| at <= polled_at) {
+            self.give(StoreInput::Tick);
+        }
+        self.accept();
+        if self.housekeeping_at <= self.now {
+            self.housekeeping_at = self.now + HOUSEKEEPING_INTERVAL;
+            self.may_accept = true;
+            self.links.overdue(self.now).into_iter().for_each(|token| self.drop_link(token));
+            self.metrics.publish(self.core.census(), self.core.totals(), self.links.len());
+        }
+        self.flush();
+        self.agent.send(self.poll.registry(), self.now);
+        Ok(())
+    }
+
+    fn accept(&mut self) {
+        for _ in 0..ACCEPTS_IN_A_TURN {
+            // After a lack of descriptors, the next housekeeping tries again.
+            let Some(caller) = self.may_accept.then(|| self.listener.accept().ok()).flatten()
+            else {
+                return self.may_accept = false;
+            };
+            let link = StoreLink::accept(&self.credentials);
+            _ = self.links.accept(caller, link, self.poll.registry(), self.now);
+            self.links.crowding().into_iter().for_each(|token| self.drop_link(token));
+        }
+    }
+
+    fn read_heads(&mut self) {
+        self.agent.receive(self.now);
+        while let Some(reading) = self.agent.reader.next_reading() {
+            self.metrics.note_refusal(match reading.head {
+                ReadHead::Refused(why) => Some(why),
+                _ => None,
+            });
+            if reading.head == ReadHead::Destroyed {
+                self.agent.reader.forget(reading.volume);
+            }
+            self.give(StoreInput::Head(reading));
+        }
+    }
+
+    fn greeted(&mut self, token: Token, outcome: Result<StoreLink, LinkError>) {
+        let Some(tcp) = self.links.get(token) else { return };
+        let link = match outcome {
+            Ok(link) => link,
+            Err(error) => {
+                self.warn("a handshake has failed", &error);
+                return self.drop_link(token);
+            }
+        };
+        let (peer, end) = (link.peer().cloned(), tcp.end);
+        tcp.link = Some(link);
+        tcp.take_output();
+        self.links.unflushed.insert(token);
+        self.links.ready.insert(token);
+        let (end, input) = match (peer, end) {
+            (None, _) => return,
+            (Some(_), FarEnd::Peer(machine, _)) => {
+                (FarEnd::Peer(machine, true), StoreInput::PeerUp(machine))
+            }
+            (Some(peer), _) => {
+                let end =
+                    if peer == LinkPeer::Visitor { FarEnd::Visitor } else { FarEnd::Attested };
+                (end, StoreInput::Accepted { link: number_of(token), peer })
+            }
+        };
+        self.links.set_end(token, end, self.now);
+        self.give(input);
+    }
+
+    /// Reads a link once, and hands the core its messages. None means that the link has ended.
+    fn hear(&mut self, token: Token) -> Option<()> {
+        self.deliver(token)?;
+        let tcp = self.links.get(token)?;
+        let is_away = tcp.link.is_none() && tcp.end != FarEnd::Closing;
+        if is_away || !tcp.socket.is_readable() || !tcp.may_be_heard() {
+            return Some(());
+        }
+        let is_opening = matches!(tcp.end, FarEnd::Stranger | FarEnd::Peer(_, false));
+        // Little is kept for a caller that nobody has attested.
+        let size =
+            if is_opening || tcp.end == FarEnd::Visitor { READ_SIZE / 64 } else { READ_SIZE };
+        let length = tcp.socket.read(&mut self.buffer[..size]).ok()?;
+        let (bytes, has_more) = (&self.buffer[..length], tcp.socket.is_readable());
+        if let Some(link) = tcp.link.take_if(|_| is_opening && length > 0) {
+            self.workers.greet(token, link, bytes.to_vec());
+        } else if let Some(link) = &mut tcp.link {
+            link.receive(bytes).ok()?;
+        }
+        if has_more {
+            self.links.ready.insert(token);
+        }
+        self.deliver(token)
+    }
+
+    fn deliver(&mut self, token: Token) -> Option<()> {
+        while let Some(tcp) = self.links.get(token).filter(|it| it.may_be_heard())
+            && let Some(bytes) = tcp.link.as_mut().and_then(StoreLink::next_message)
+        {
+            let (end, link) = (tcp.end, number_of(token));
+            let input = match end {
+                FarEnd::Peer(machine, _) => FromStore::decode(&bytes)
+                    .map(|message| StoreInput::FromPeer { machine, message }),
+                _ => ToStore::decode(&bytes).map(|message| StoreInput::Request { link, message }),
+            };
+            if end == FarEnd::Visitor {
+                self.links.set_end(token, end, self.now);
+            }
+            let input = input.inspect_err(|error| self.warn("a link is dropped", error)).ok()?;
+            self.give(input);
+        }
+        Some(())
+    }
+
+    fn flush(&mut self) {
+        while let Some(token) = self.links.unflushed.pop_first() {
+            let Some(tcp) = self.links.get(token) else { continue };
+            let was_deaf = !tcp.may_be_heard();
+            if tcp.flush().is_err() {
+                self.drop_link(token);
+            } else if was_deaf && tcp.may_be_heard() {
+                self.links.ready.insert(token);
+            }
+        }
+    }
+
+    fn drop_link(&mut self, token: Token) {
+        match self.links.remove(token) {
+            Some(FarEnd::Visitor | FarEnd::Attested) => {
+                self.give(StoreInput::Closed { link: number_of(token) })
+            }
+            Some(FarEnd::Peer(machine, _)) => self.give(StoreInput::PeerDown(machine)),
+            Some(FarEnd::Stranger | FarEnd::Closing) | None => {}
+        }
+    }
+
+    fn give(&mut self, input: StoreInput) {
+        self.core.handle(self.now, input);
+        while let Some(output) = self.core.next_output() {
+            self.carry_out(output);
+        }
+    }
+
+    fn carry_out(&mut self, output: StoreOutput) {
+        match output {
+            StoreOutput::Send { link, message } => {
+                if let FromStore::Refused(why) = message {
+                    self.warn("a link is refused", &why);
+                }
+                self.links.send(token_of(link), &message);
+            }
+            StoreOutput::Close(link) => {
+                self.links.set_end(token_of(link), FarEnd::Closing, self.now)
+            }
+            StoreOutput::Dial(machine) => {
+                let dialled = self.addresses.0.get(&machine).and_then(|&address| {
+                    let link = StoreLink::dial(&self.credentials, machine);
+                    self.links.dial(machine, address, link, self.poll.registry()).ok()
+                });
+                if dialled.is_none() {
+                    self.core.handle(self.now, StoreInput::PeerDown(machine));
+                }
+            }
+            StoreOutput::ToPeer { machine, message } => {
+                if let Some(&token) = self.links.dialled.get(&machine) {
+                    self.links.send(token, &message);
+                }
+            }
+            StoreOutput::HangUp(machine) => {
+                if let Some(&token) = self.links.dialled.get(&machine) {
+                    self.links.remove(token);
+                }
+            }
+            StoreOutput::ReadHead { volume, ticket } => {
+                self.agent.reader.ask(&volume, ticket, self.now)
+            }
+            StoreOutput::Disk(job) => self.workers.use_disk(job),
+        }
+    }
+
+    fn warn(&mut self, what: &str, why: &dyn std::fmt::Display) {
+        if !self.warnings.is_exceeded(Instant::now()) {
+            self.warnings.charge(WARNING_INTERVAL, Instant::now());
+            tracing::warn!(%why, "{what}");
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! The threads that do what the shell must not wait for.
+
+use crate::DirShelf;
+use crate::metrics::StoreMetrics;
+use mio::{Registry, Token, Waker};
+use std::io;
+use std::sync::{Arc, Mutex, mpsc};
+use std::time::Instant;
+use tallyguard_io::spawn_pool;
+use tallyguard_protocol::store_link::{LinkError, StoreLink};
+use tallyguard_protocol::store_settings::StoreAddresses;
+use tallyguard_store_core::{JobTicket, Shelf, ShelfJob, ShelfOp, ShelfReply, VolumeOp};
+
+/// As many syncs as may share one commit of the file system's journal.
+const WRITERS: usize = 32;
+const READERS: usize = 16;
+const GREETERS: usize = 2;
+
+/// What another thread has for the shell.
+pub(crate) enum WorkerNews {
+    Disk(JobTicket, io::Result<ShelfReply>),
+    /// A link has taken a step of its handshake.
+    Greeted(Token, Result<StoreLink, LinkError>),
+    Addresses(StoreAddresses),
+    DirectoryLost(io::Error),
+}
+
+#[derive(Clone)]
+pub(crate) struct ShellMail(Arc<(Mutex<Vec<WorkerNews>>, Waker)>);
+
+impl ShellMail {
+    pub fn new(registry: &Registry, token: Token) -> io::Result<Self> {
+        Ok(Self(Arc::new((Mutex::default(), Waker::new(registry, token)?))))
+    }
+
+    pub fn post(&self, news: WorkerNews) {
+        let mut waiting = self.0.0.lock().expect("a panic ends the process");
+        waiting.push(news);
+        let is_first = waiting.len() == 1;
+        drop(waiting);
+        if is_first {
+            self.0.1.wake().expect("an eventfd takes every write");
+        }
+    }
+
+    pub fn take(&self) -> Vec<WorkerNews> {
+        std::mem::take(&mut self.0.0.lock().expect("a panic ends the process"))
+    }
+}
+
+pub(crate) struct StoreWorkers {
+    writers: mpsc::Sender<ShelfJob>,
+    readers: mpsc::Sender<ShelfJob>,
+    greeters: mpsc::Sender<(Token, StoreLink, Vec<u8>)>,
+}
+
+impl StoreWorkers {
+    pub fn start(
+        shelf: DirShelf,
+        mail: &ShellMail,
+        metrics: &Arc<StoreMetrics>,
+    ) -> io::Result<Self> {
+        let (shelf, disk_mail, metrics) = (Arc::new(shelf), mail.clone(), metrics.clone());
+        let use_disk = move |jobs: &mut dyn Iterator<Item = ShelfJob>| {
+            for ShelfJob { ticket, op } in jobs {
+                let started = metrics.begin_job(Instant::now());
+                let result = shelf.run(&op);
+                metrics.end_job(started, op.syncs() > 0);
+                if let (Err(error), ShelfOp::On(volume, _)) = (&result, &op) {
+                    tracing::warn!(%volume, %error, "the store's disk has failed an operation");
+                }
+                disk_mail.post(WorkerNews::Disk(ticket, result));
+            }
+        };
+        let mail = mail.clone();
+        let greet = move |jobs: &mut dyn Iterator<Item = (Token, StoreLink, Vec<u8>)>| {
+            for (token, mut link, bytes) in jobs {
+                let outcome = tallyguard_daemon::contain(|| link.receive(&bytes).map(|()| link));
+                mail.post(WorkerNews::Greeted(
+                    token,
+                    outcome.unwrap_or(Err(LinkError::Unreadable)),
+                ));
+            }
+        };
+        Ok(Self {
+            writers: spawn_pool("writer", WRITERS, use_disk.clone())?,
+            readers: spawn_pool("reader", READERS, use_disk)?,
+            greeters: spawn_pool("greeter", GREETERS, greet)?,
+        })
+    }
+
+    pub fn use_disk(&self, job: ShelfJob) {
+        let pool = match job.op {
+            ShelfOp::On(_, VolumeOp::Read { .. } | VolumeOp::Look) => &self.readers,
+            _ => &self.writers,
+        };
+        pool.send(job).expect("a panic ends the process");
+    }
+
+    /// The link comes back as [`WorkerNews::Greeted`].
+    pub fn greet(&self, token: Token, link: StoreLink, bytes: Vec<u8>) {
+        self.greeters.send((token, link, bytes)).expect("a panic ends the process");
+    }
+}
