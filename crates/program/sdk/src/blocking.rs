@@ -1,6 +1,7 @@
 //! The same volume, for programs without an executor. Each call blocks its thread until it ends.
 
 use crate::limits::VolumeUsage;
+use crate::lookups::MissThread;
 use crate::{
     Attestation, Booted, Committed, Disk, Error, KeyRange, Link, Options, Pairs, ScanPage,
     Transaction, View,
@@ -106,7 +107,7 @@ impl Volume {
     /// # Errors
     /// Those of [`crate::Volume::get`].
     pub fn get(&self, key: impl AsRef<[u8]>) -> Result<Option<Vec<u8>>, Error> {
-        self.0.get(key).wait()
+        self.0.driver.get(key.as_ref(), MissThread::Callers).wait()
     }
 
     /// A copy of every key that starts with `prefix`, with its value.
@@ -114,7 +115,7 @@ impl Volume {
     /// # Errors
     /// Those of [`crate::Volume::scan`].
     pub fn scan(&self, prefix: impl AsRef<[u8]>) -> Result<Pairs, Error> {
-        self.0.scan(prefix).wait()
+        self.0.driver.scan(KeyRange::prefix(prefix), MissThread::Callers).wait()
     }
 
     /// The first keys of `range`, at most `limit` of them.
@@ -122,7 +123,12 @@ impl Volume {
     /// # Errors
     /// Those of [`crate::Volume::scan_page`].
     pub fn scan_page(&self, range: KeyRange, limit: usize) -> Result<ScanPage, Error> {
-        self.0.scan_page(range, limit).wait()
+        self.0.driver.scan_page(range, limit, MissThread::Callers).wait()
+    }
+
+    /// Reads the blocks of `keys` into the cache, so that a transaction on them holds up no other writer.
+    pub fn prefetch(&self, keys: impl IntoIterator<Item: AsRef<[u8]>>) {
+        self.0.prefetch(keys).wait();
     }
 
     /// How full the volume is.

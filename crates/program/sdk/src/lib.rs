@@ -17,7 +17,7 @@
 //!
 //! | To | Use |
 //! |---|---|
-//! | Keep up to 256 MiB of keys and values | [`blocking::Volume`], or [`Volume`] with any executor |
+//! | Keep keys and values | [`blocking::Volume`], or [`Volume`] with any executor |
 //! | Protect files of the program's own, of any size | [`bare`] |
 //! | Decide what to do about a failure | [`Error`] and its [`Code`] |
 //! | Read the host's settings, such as a port | [`enter`] and [`setting`] |
@@ -34,6 +34,7 @@
 mod attest;
 pub mod bare;
 pub mod blocking;
+mod changes;
 pub mod copies;
 #[allow(unsafe_code)]
 mod death_mark;
@@ -44,16 +45,24 @@ mod error;
 mod fingerprint;
 mod format;
 pub mod instance;
+mod key_cursor;
+mod key_range;
+mod late_read;
+mod lent;
 pub mod limits;
+mod lookups;
 mod options;
 mod os;
 mod pending;
+mod prefetch;
 #[allow(unsafe_code)]
 mod process;
 mod recovery_watch;
 mod scan;
 #[allow(dead_code, unused_imports)]
 mod segment;
+mod signals;
+mod snapshot;
 mod standby;
 #[allow(dead_code)]
 mod store;
@@ -62,6 +71,7 @@ pub mod testbed;
 mod transaction;
 mod unlocked;
 mod unseen;
+mod view;
 mod volume;
 mod wiped;
 
@@ -74,19 +84,24 @@ pub use ending::Ending;
 pub use error::{Code, Error, IoFailure, Refusal, Stall};
 pub use fingerprint::Fingerprint;
 pub use instance::{Booted, StandbyState};
+pub use key_cursor::KeyCursor;
+pub use key_range::KeyRange;
 pub use options::{CHECK_INTERVAL, Options, TICK};
 pub use os::{
     DirDisk, Directory, DiskThreads, HostSettings, Promotion, SharedPort, TcpLink, TcpStores,
     enter, open_in, open_in_enclave, setting, tell_host, verify_in, with_signals_blocked,
 };
 pub use pending::{CallWatch, Pending, writes_of_this_thread};
+pub use prefetch::Prefetch;
 pub use process::check_process;
-pub use scan::{KeyRange, ScanPage};
-pub use segment::{BlockSource, ReadFailure, SegmentSizes};
+pub use scan::{Pairs, ScanPage};
+pub use segment::{BlockSource, ReadFailure, SegmentSizes, SharedValue};
+pub use snapshot::VolumeSnapshot;
 pub use standby::{Standby, StandbyControl};
-pub use transaction::{Committed, Transaction, View};
+pub use transaction::{Committed, Transaction};
 pub use unlocked::UnlockedTransaction;
-pub use volume::{Pairs, Volume, verify};
+pub use view::View;
+pub use volume::{Volume, verify};
 
 /// What a program gets from the machine that it runs on.
 pub mod enclave {

@@ -15,6 +15,9 @@ pub const MAX_TRANSACTION: usize = 64 << 20;
 pub const MAX_BACKLOG: usize = 64 << 20;
 /// A page of a scan takes no more keys once it has about this many bytes.
 pub const MAX_PAGE: usize = 1 << 20;
+/// The keys and values that one closure borrows from a large volume's disk, or that one whole scan gives.
+/// Cursors and pages have no such limit.
+pub const MAX_BORROWED: usize = 320 << 20;
 /// The files of one state of the [bare API](crate::bare). A key-value volume has far fewer.
 pub const MAX_FILES: usize = 100_000;
 /// A draft makes no file in a directory with this many entries, which include those of states that

@@ -18,10 +18,16 @@ pub struct Options {
     /// A checkpoint is made once the log outgrows both the live data and this many bytes.
     /// A volume with large batches lets its log grow further, up to 256 times this.
     pub checkpoint_after: usize,
+    /// The most memory for blocks that were read from segments. A volume that has none uses none.
+    pub cache_bytes: usize,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { timeout: Duration::from_secs(10), checkpoint_after: 32 << 10 }
+        Self {
+            timeout: Duration::from_secs(10),
+            checkpoint_after: 32 << 10,
+            cache_bytes: 128 << 20,
+        }
     }
 }

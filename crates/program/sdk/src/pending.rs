@@ -1,7 +1,8 @@
 //! The future of a call that the volume has already taken.
 
-use crate::driver::Driver;
+use crate::driver::{Driver, TakenCall};
 use crate::instance::{CallKind, Ticket};
+use crate::late_read::{CallProgress, LateRead};
 use crate::unseen::UnseenRefusal;
 use crate::{Attestation, Error, Proof};
 use std::cell::Cell;
@@ -32,6 +33,8 @@ pub struct Pending<T, E = Error> {
     /// None if the call was turned away.
     call: Option<(Arc<Driver>, Ticket)>,
     result: Option<Result<T, E>>,
+    /// In place of the result, while that is read from the disk.
+    late: Option<Box<LateRead<T>>>,
     stamp: fn(&mut T, u64),
     refusal: UnseenRefusal,
 }
@@ -47,7 +50,7 @@ impl<T, E: From<Error>> Pending<T, E> {
             Ok((result, ticket)) => (Some((driver.clone(), ticket)), result),
             Err(error) => (None, Err(error.into())),
         };
-        Self { call, result: Some(result), stamp, refusal: UnseenRefusal::default() }
+        Self { call, result: Some(result), late: None, stamp, refusal: UnseenRefusal::default() }
     }
 
     /// Like [`Self::new`]. If the result is an error, `is_declined` says that it is the body's own.
@@ -64,8 +67,17 @@ impl<T, E: From<Error>> Pending<T, E> {
         if taken.as_ref().is_ok_and(|(_, ticket)| ticket.changes_volume()) {
             WRITES.set(WRITES.get() + 1);
         }
-        let refusal = UnseenRefusal { refused_by: is_refused.then(|| driver.clone()) };
+        let refusal = UnseenRefusal {
+            refused_by: is_refused.then(|| driver.clone()),
+            is_a_failed_read: false,
+        };
         Self { refusal, ..Self::new(driver, taken, stamp) }
+    }
+
+    /// Says whether a transaction's error is that of a block which could not be read.
+    pub(crate) fn after_failed_read(mut self, has_failed: bool) -> Self {
+        self.refusal.is_a_failed_read = has_failed;
+        self
     }
 
     /// Counts a call that the volume has taken as a refused write, whatever its result.
@@ -87,13 +99,16 @@ impl<T, E: From<Error>> Pending<T, E> {
     /// For a caller that cannot leave a refusal to be read later.
     ///
     /// # Errors
-    /// The reason, if the call was turned away. None if its writes passed a limit, since the mesh has
+    /// The reason, if the call was turned away or could not read a block. None if its writes passed a limit, since the mesh has
     /// not confirmed the state that the figures come from.
     #[doc(hidden)]
     pub fn unless_refused(mut self) -> Result<Self, Option<E>> {
         let is_refused = self.refusal.refused_by.take().is_some();
         match self.call {
             None => Err(self.result.take().and_then(Result::err)),
+            Some(_) if is_refused && self.refusal.is_a_failed_read => {
+                Err(self.result.take().and_then(Result::err))
+            }
             Some(_) if is_refused => Err(None),
             Some(_) => Ok(self),
         }
@@ -102,7 +117,8 @@ impl<T, E: From<Error>> Pending<T, E> {
     /// For the C library's queues, which hold a call until the program takes its result.
     #[doc(hidden)]
     pub fn watch(&self) -> CallWatch {
-        CallWatch { call: self.call.clone(), refused_by: self.refusal.refused_by.clone() }
+        let progress = self.late.as_ref().map(|late| late.progress.clone());
+        CallWatch { call: self.call.clone(), progress, refused_by: self.refusal.refused_by.clone() }
     }
 }
 
@@ -111,13 +127,14 @@ impl<T, E: From<Error>> Pending<T, E> {
 #[derive(Clone, Default)]
 pub struct CallWatch {
     call: Option<(Arc<Driver>, Ticket)>,
+    progress: Option<CallProgress>,
     refused_by: Option<Arc<Driver>>,
 }
 
 impl CallWatch {
     /// If it has not, `waker` is woken when it does.
     pub fn has_ended(&self, waker: &Waker) -> bool {
-        self.call.as_ref().is_none_or(|(driver, it)| driver.poll_call(*it, waker).is_ready())
+        poll_outcome(self.call.as_ref(), self.progress.as_ref(), waker).is_ready()
     }
 
     /// Blocks this thread on `result`, which ends when this call does.
@@ -140,10 +157,27 @@ impl CallWatch {
 }
 
 impl<T> Pending<T> {
-    /// Converts a read's result now, outside the volume's lock.
-    pub(crate) fn map<U>(self, convert: impl FnOnce(T) -> U) -> Pending<U> {
-        let result = self.result.map(|result| result.map(convert));
-        Pending { call: self.call, result, stamp: |_, _| (), refusal: self.refusal }
+    pub(crate) fn read(driver: &Arc<Driver>, taken: TakenCall<T>) -> Self {
+        Self::new(driver, taken, |_, _| ())
+    }
+
+    pub(crate) fn late(driver: &Arc<Driver>, ticket: Ticket, read: LateRead<T>) -> Self {
+        let (call, late) = (Some((driver.clone(), ticket)), Some(Box::new(read)));
+        Self { call, result: None, late, stamp: |_, _| (), refusal: UnseenRefusal::default() }
+    }
+}
+
+/// The counter of a call that has ended. One that has been turned away has ended at once.
+fn poll_outcome(
+    call: Option<&(Arc<Driver>, Ticket)>,
+    progress: Option<&CallProgress>,
+    waker: &Waker,
+) -> Poll<Result<u64, Error>> {
+    let Some((driver, ticket)) = call else { return Poll::Ready(Ok(0)) };
+    let counter = ready!(driver.poll_call(*ticket, waker))?;
+    match progress {
+        Some(progress) => driver.poll_call(ready!(progress.poll(waker))?, waker),
+        None => Poll::Ready(Ok(counter)),
     }
 }
 
@@ -169,13 +203,13 @@ impl<T, E: From<Error>> Future for Pending<T, E> {
     type Output = Result<T, E>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let outcome = match &self.call {
-            Some((driver, ticket)) => ready!(driver.poll_call(*ticket, context.waker())),
-            None => Ok(0),
-        };
+        let progress = self.late.as_ref().map(|late| &late.progress);
+        let outcome = ready!(poll_outcome(self.call.as_ref(), progress, context.waker()));
         self.refusal.refused_by = None;
         let counter = outcome?;
-        let mut result = self.result.take().expect("a call is not polled after it has ended");
+        let late = self.late.as_ref().and_then(|late| Some(late.take()?.map_err(E::from)));
+        let mut result =
+            late.or(self.result.take()).expect("a call is not polled after it has ended");
         if let Ok(value) = &mut result {
             (self.stamp)(value, counter);
         }

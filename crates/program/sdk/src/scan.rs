@@ -1,70 +1,18 @@
-//! Reading a range of keys, without holding up any other call.
+//! What a scan gives.
 //!
-//! Under the volume's lock a scan only takes shares in the store's pages. Their entries are read
-//! afterwards, and a write that comes meanwhile copies the one page that it changes.
+//! Of a volume that is all in memory, it takes shares in the table's pages. A write that comes meanwhile copies
+//! the one page that it changes. Of any other, it copies the entries.
 
-use crate::format::entry::KeyChange;
-use crate::limits::MAX_PAGE;
+use crate::limits::{self, MAX_BORROWED, MAX_PAGE};
 use crate::store::{Store, StorePage};
+use crate::wiped::Wiped;
+use crate::{Error, KeyCursor, KeyRange};
 
-/// Some keys that follow each other in byte order. The default is all of them.
-///
-/// ```
-/// use tallyguard_sdk::KeyRange;
-///
-/// let march = KeyRange::prefix("visit/").starting_at("visit/03").before("visit/04");
-/// assert!(march.contains(b"visit/03-31") && !march.contains(b"visit/04"));
-/// ```
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct KeyRange {
-    start: Vec<u8>,
-    end: Option<Vec<u8>>,
-}
+/// Copied entries are gathered into pages of about this size.
+const COPIED_PAGE_BYTES: usize = 64 << 10;
 
-impl KeyRange {
-    /// The keys that start with `prefix`.
-    pub fn prefix(prefix: impl AsRef<[u8]>) -> Self {
-        let start = prefix.as_ref().to_vec();
-        let last = start.iter().rposition(|&byte| byte < u8::MAX);
-        Self { end: last.map(|last| [&start[..last], &[start[last] + 1]].concat()), start }
-    }
-
-    /// Leaves out the keys before `key`.
-    #[must_use]
-    pub fn starting_at(self, key: impl AsRef<[u8]>) -> Self {
-        Self { start: self.start.max(key.as_ref().to_vec()), ..self }
-    }
-
-    /// Leaves out `key` and those after it.
-    #[must_use]
-    pub fn before(self, key: impl AsRef<[u8]>) -> Self {
-        Self { end: self.end.into_iter().chain([key.as_ref().to_vec()]).min(), ..self }
-    }
-
-    /// The least key that it can hold.
-    pub fn start(&self) -> &[u8] {
-        &self.start
-    }
-
-    /// Whether `key` is one of its keys.
-    pub fn contains(&self, key: &[u8]) -> bool {
-        self.start() <= key && self.ends_after(key)
-    }
-
-    fn ends_after(&self, key: &[u8]) -> bool {
-        self.end.as_deref().is_none_or(|end| key < end)
-    }
-
-    /// Those of some sorted entries that it holds.
-    pub(crate) fn select<'a, I: Iterator<Item = KeyChange<'a>>>(
-        self,
-        entries: I,
-    ) -> impl Iterator<Item = KeyChange<'a>> + use<'a, I> {
-        let (start, before_end) = (self.start, Self { start: Vec::new(), end: self.end });
-        let from_start = entries.skip_while(move |entry| *entry.key < *start);
-        from_start.take_while(move |entry| before_end.ends_after(entry.key))
-    }
-}
+/// Keys with their values, in byte order.
+pub type Pairs = Vec<(Vec<u8>, Vec<u8>)>;
 
 /// The first keys of a range, with their values, as they were at one point.
 #[derive(Clone)]
@@ -76,17 +24,52 @@ pub struct ScanPage {
 }
 
 impl ScanPage {
-    /// All of `range`.
-    pub(crate) fn whole(store: &Store, range: KeyRange) -> Self {
-        Self::within(store, range, usize::MAX)
+    pub(crate) fn check_limit(limit: usize) -> Result<(), Error> {
+        let refusal = || Error::BadRequest("a page must have room for a key".into());
+        if limit == 0 { Err(refusal()) } else { Ok(()) }
     }
 
-    /// About [`MAX_PAGE`] bytes of `range`.
-    pub(crate) fn first(store: &Store, range: KeyRange) -> Self {
-        Self::within(store, range, MAX_PAGE)
+    /// At most `limit` keys of `cursor`, which goes through `range`, and about [`MAX_PAGE`] bytes.
+    pub(crate) fn copy_first(
+        cursor: KeyCursor,
+        range: KeyRange,
+        limit: usize,
+    ) -> Result<Self, Error> {
+        Self::check_limit(limit)?;
+        Self::copy(cursor, range, |keys, bytes| Ok(keys == limit || bytes >= MAX_PAGE))
     }
 
-    fn within(store: &Store, range: KeyRange, max_bytes: usize) -> Self {
+    pub(crate) fn copy_all(cursor: KeyCursor, range: KeyRange) -> Result<Self, Error> {
+        Self::copy(cursor, range, |_, bytes| {
+            limits::check("scan", bytes, MAX_BORROWED).map(|()| false)
+        })
+    }
+
+    fn copy(
+        mut cursor: KeyCursor,
+        range: KeyRange,
+        is_full: impl Fn(usize, usize) -> Result<bool, Error>,
+    ) -> Result<Self, Error> {
+        let mut page = Self { pages: Vec::new(), range, next: None };
+        let (mut gathered, mut keys, mut bytes) = (Wiped::default(), 0, 0);
+        while let Some(entry) = cursor.next_entry()? {
+            if is_full(keys, bytes)? {
+                page.next = Some(entry.key.to_vec());
+                break;
+            }
+            (keys, bytes) = (keys + 1, bytes + entry.live_len());
+            entry.append_to(gathered.with_room(entry.encoded_len()));
+            if gathered.len() >= COPIED_PAGE_BYTES {
+                page.pages.push(StorePage::new(gathered.to_vec()));
+                gathered.set_to(&[]);
+            }
+        }
+        page.pages.push(StorePage::new(std::mem::take(&mut gathered.0)));
+        Ok(page)
+    }
+
+    /// About `max_bytes` of `range`, in a store that is only its table.
+    pub(crate) fn share(store: &Store, range: KeyRange, max_bytes: usize) -> Self {
         let mut rest =
             store.pages_from(range.start()).take_while(|it| range.ends_after(it.first_key()));
         // The first may hold no key of the range, and a page is empty only at the range's end.

@@ -3,71 +3,101 @@
 //! Such a body may wait for its interpreter's lock, or call the volume from a finaliser. So it only
 //! takes the *turn* to write. Other writers wait for it, while acks, reads and timeouts go on.
 
-use crate::driver::{Driver, HeldTurn};
-use crate::instance::Ticket;
-use crate::store::StorePage;
-use crate::transaction::Changes;
-use crate::{Error, Transaction, View, limits};
-use std::collections::HashMap;
-use std::hash::BuildHasher;
-use std::sync::Arc;
+use crate::changes::Changes;
+use crate::driver::{Driver, HeldTurn, TakenCall};
+use crate::format::entry::KeyChange;
+use crate::lent::LentEntries;
+use crate::segment::SortedPage;
+use crate::store::Store;
+use crate::{Error, KeyCursor, KeyRange, ScanPage, limits};
+use std::sync::{Arc, OnceLock};
 
 /// What the body of [`Volume::transact_unlocked`](crate::Volume::transact_unlocked) works on.
-/// It sees its own writes.
+/// It sees its own writes. Once a read has failed, so does the transaction, whatever the body returns.
 pub struct UnlockedTransaction<'a> {
     driver: &'a Arc<Driver>,
+    /// From the first read on. The turn keeps it the newest.
+    store: Option<Store>,
     changes: Changes,
     has_dropped_refusal: bool,
-    /// These hold the values that were given out.
-    read: Vec<StorePage>,
-    /// The last copy given out of each of the body's own writes. By a hash, since keys must be wiped.
-    copies: HashMap<u64, StorePage>,
+    /// The values that were given out, but for those that the store has in memory.
+    lent: Option<Box<LentEntries>>,
+    failure: OnceLock<Error>,
     _turn: HeldTurn<'a>,
+}
+
+fn snapshot<'s>(held: &'s mut Option<Store>, driver: &Driver) -> Result<&'s Store, Error> {
+    match held {
+        Some(store) => Ok(store),
+        None => Ok(held.insert(driver.lock()?.instance.store()?.clone())),
+    }
 }
 
 impl<'a> UnlockedTransaction<'a> {
     pub(crate) fn begin(driver: &'a Arc<Driver>) -> Result<Self, Error> {
         let _turn = driver.take_turn()?;
-        let (changes, read, copies) = Default::default();
-        Ok(Self { driver, changes, has_dropped_refusal: false, read, copies, _turn })
+        let (store, changes, lent, failure) = Default::default();
+        Ok(Self { driver, store, changes, has_dropped_refusal: false, lent, failure, _turn })
     }
 
     /// The value of `key`, if it has one. Its bytes stay where they are until the body returns.
     ///
     /// # Errors
-    /// [`Error::TooLarge`] if the key is over its [limit](crate::limits), or the error that has ended
-    /// the instance.
+    /// [`Error::TooLarge`] if the key is over its [limit](crate::limits), the error that has ended
+    /// the instance, and those of [`View::try_get`](crate::View::try_get).
     pub fn get(&mut self, key: impl AsRef<[u8]>) -> Result<Option<&[u8]>, Error> {
         let key = key.as_ref();
         limits::check_entry(key, None)?;
-        let page = match self.changes.get(key) {
-            Some(change) => {
-                let hash = self.copies.hasher().hash_one(key);
-                if self.copies.get(&hash).is_none_or(|copy| copy.get(key) != change.value) {
-                    self.copies.insert(hash, StorePage::of(change));
-                }
-                self.copies.get(&hash).cloned()
-            }
+        let noted = |failure| self.failure.get_or_init(|| failure).clone();
+        let block;
+        let value = match self.changes.get(key) {
+            Some(written) => written,
             None => {
-                let share = |view: &View<'_>| view.store.pages_from(key).next().cloned();
-                self.driver.lock()?.instance.read_unconfirmed(share)?
+                let store = snapshot(&mut self.store, self.driver)?;
+                if let Some(value) = store.peek(key) {
+                    return Ok(value);
+                }
+                let found = store.runs().find(self.driver.reader_of(store.runs()), key);
+                block = found.map_err(Error::from).map_err(noted)?;
+                block.as_ref().and_then(SortedPage::first).and_then(|entry| entry.value)
             }
         };
-        Ok(page.and_then(|page| self.read.push_mut(page).get(key)))
+        if value.is_none() {
+            return Ok(None);
+        }
+        let lent = self.lent.get_or_insert_default();
+        if let kept = lent.value_of(key)
+            && kept == value
+        {
+            return Ok(kept);
+        }
+        let mut kept = lent.keep(KeyChange { key, value }.encoded()).map_err(noted)?;
+        Ok(kept.next().and_then(|entry| entry.value))
     }
 
-    /// See [`Transaction::put`].
+    /// See [`View::scan_page`](crate::View::scan_page).
     ///
     /// # Errors
-    /// Those of [`Transaction::put`].
+    /// Its own, and the error that has ended the instance.
+    pub fn scan_page(&mut self, range: KeyRange, limit: usize) -> Result<ScanPage, Error> {
+        let store = snapshot(&mut self.store, self.driver)?;
+        let reader = self.driver.reader_of(store.runs());
+        let cursor = KeyCursor::new((store, &self.changes), range.clone(), reader, &self.failure);
+        ScanPage::copy_first(cursor, range, limit)
+    }
+
+    /// See [`Transaction::put`](crate::Transaction::put).
+    ///
+    /// # Errors
+    /// Those of [`Transaction::put`](crate::Transaction::put).
     pub fn put(&mut self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Result<(), Error> {
         self.changes.set(key.as_ref(), Some(value.as_ref()))
     }
 
-    /// See [`Transaction::delete`].
+    /// See [`Transaction::delete`](crate::Transaction::delete).
     ///
     /// # Errors
-    /// Those of [`Transaction::delete`].
+    /// Those of [`Transaction::delete`](crate::Transaction::delete).
     pub fn delete(&mut self, key: impl AsRef<[u8]>) -> Result<(), Error> {
         self.changes.set(key.as_ref(), None)
     }
@@ -86,19 +116,15 @@ impl<'a> UnlockedTransaction<'a> {
         self.changes.has_refusal
     }
 
+    pub(crate) fn has_failed(&self) -> bool {
+        self.failure.get().is_some()
+    }
+
     /// Ends as [`crate::instance::Instance::transact`] does for a body that returned `result`.
-    pub(crate) fn finish<T, E: From<Error>>(
-        mut self,
-        result: Result<T, E>,
-    ) -> Result<(Result<T, E>, Ticket), Error> {
-        // A write would have to copy a page that is still shared.
-        self.read.clear();
-        let changes = std::mem::take(&mut self.changes);
-        self.driver.step(|state| {
-            state.instance.transact(|tx: &mut Transaction<'_>| {
-                tx.adopt(changes);
-                result
-            })
-        })
+    pub(crate) fn finish<T, E: From<Error>>(self, result: Result<T, E>) -> TakenCall<T, E> {
+        // A write would have to copy each page that is still shared.
+        drop(self.store);
+        let result = self.failure.into_inner().map_or(result, |failure| Err(failure.into()));
+        self.driver.step(|state| state.instance.commit(result.map(|value| (value, self.changes))))
     }
 }

@@ -3,19 +3,17 @@
 use crate::Options;
 use crate::driver::Driver;
 use crate::format::entry::KeyChange;
-use crate::instance::{Booted, Instance, Purpose, Ticket};
+use crate::instance::{Booted, CallKind, Instance, Purpose, Ticket};
 use crate::limits::{self, VolumeUsage};
+use crate::lookups::MissThread;
 use crate::{
-    Attestation, Committed, Disk, Ending, Error, KeyRange, Link, Pending, ScanPage, Transaction,
-    UnlockedTransaction, View,
+    Attestation, Committed, Disk, Ending, Error, KeyRange, Link, Pairs, Pending, Prefetch,
+    ScanPage, Transaction, UnlockedTransaction, View, VolumeSnapshot,
 };
 use std::any::Any;
 use std::sync::{Arc, Weak};
 use tallyguard_protocol::signed::Statement;
 use tallyguard_protocol::token::{Credentials, EnclaveSigned};
-
-/// Keys with their values, in byte order.
-pub type Pairs = Vec<(Vec<u8>, Vec<u8>)>;
 
 /// A key-value store that the host can neither roll back nor fork.
 ///
@@ -37,7 +35,7 @@ pub type Pairs = Vec<(Vec<u8>, Vec<u8>)>;
 /// ```
 #[derive(Clone)]
 pub struct Volume {
-    driver: Arc<Driver>,
+    pub(crate) driver: Arc<Driver>,
     epoch: u64,
 }
 
@@ -73,8 +71,10 @@ impl Volume {
     ///
     /// Either result is released only once the mesh has confirmed that this instance owns the
     /// volume, and has acked every write that `body` made or saw. So `body` must not let anything
-    /// out by another way. It runs under the volume's lock, so a call to the volume from inside it is
-    /// [`Error::BadRequest`].
+    /// out by another way. It runs alone, and a call to the volume from inside it is [`Error::BadRequest`].
+    ///
+    /// In a large volume, `body` blocks this thread and other writers while it reads the disk. Acks and reads go
+    /// on. To spare them that wait, [`Self::prefetch`] its keys first.
     ///
     /// ```
     /// # let volume = tallyguard_sdk::testbed::MemoryMesh::new(1).open("tickets", &Default::default())?;
@@ -97,20 +97,21 @@ impl Volume {
         &self,
         body: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
     ) -> Pending<Committed<T>, E> {
-        let mut is_declined = false;
-        let body = |tx: &mut Transaction<'_>| {
+        // A body that does not return was left at a failed read.
+        let (mut is_declined, mut has_failed_read) = (false, true);
+        let taken = self.driver.transact(|tx| {
             let result = body(tx).map(|value| Committed { value, counter: 0 });
-            is_declined = result.is_err() && !tx.has_refusal();
+            has_failed_read = tx.has_failed();
+            is_declined = result.is_err() && !tx.has_refusal() && !has_failed_read;
             result
-        };
-        let taken = self.driver.step_as_writer(|state| state.instance.transact(body));
-        Pending::write(&self.driver, taken, is_declined, |committed, counter| {
-            committed.counter = counter
-        })
+        });
+        let stamp = |committed: &mut Committed<T>, counter| committed.counter = counter;
+        Pending::write(&self.driver, taken, is_declined, stamp).after_failed_read(has_failed_read)
     }
 
     /// For the SQLite adapter, on whose keys no unlocked transaction depends. So it waits for none:
     /// such a body may need an interpreter's lock, whose holder may wait for SQLite's.
+    /// `body` runs under the lock, so it can read no segment.
     #[doc(hidden)]
     pub fn transact_reserved(
         &self,
@@ -144,33 +145,52 @@ impl Volume {
         &self,
         body: impl FnOnce(&mut UnlockedTransaction<'_>) -> Result<T, E>,
     ) -> Pending<Committed<T>, E> {
-        let (mut is_declined, mut has_given_up) = (false, false);
+        let (mut is_declined, mut has_given_up, mut has_failed_read) = (false, false, false);
         let taken = UnlockedTransaction::begin(&self.driver).and_then(|mut tx| {
             let result = body(&mut tx).map(|value| Committed { value, counter: 0 });
-            is_declined = result.is_err() && !tx.has_refusal();
+            has_failed_read = tx.has_failed();
+            is_declined = result.is_err() && !tx.has_refusal() && !has_failed_read;
             has_given_up = tx.has_dropped_refusal();
             tx.finish(result)
         });
         let stamp = |committed: &mut Committed<T>, counter| committed.counter = counter;
-        Pending::write(&self.driver, taken, is_declined, stamp).refused_if(has_given_up)
+        let pending = Pending::write(&self.driver, taken, is_declined, stamp);
+        pending.refused_if(has_given_up).after_failed_read(has_failed_read)
     }
 
-    /// Like [`Self::transact`], for a `body` that only reads.
+    /// Like [`Self::transact`], for a `body` that only reads. In a large volume it blocks only its own thread.
     ///
     /// # Errors
     /// [`Error::Unavailable`] if the mesh did not confirm in time. [`Error::Fenced`] if a newer instance
-    /// owns the volume, or whatever else has [ended](Self::ended) this one.
+    /// owns the volume, or whatever else has [ended](Self::ended) this one. Those of [`View::try_get`].
     pub fn read<T>(&self, body: impl FnOnce(&View<'_>) -> T) -> Pending<T> {
-        let taken = self.driver.step(|state| state.instance.read(body));
-        Pending::new(&self.driver, taken.map(|(value, ticket)| (Ok(value), ticket)), |_, _| ())
+        Pending::read(&self.driver, self.driver.read(body))
+    }
+
+    /// For the SQLite adapter. It is a [`Self::read`] of nothing.
+    #[doc(hidden)]
+    pub fn confirm(&self) -> Pending<()> {
+        let taken = self.driver.step(|state| state.instance.take_call(CallKind::Read));
+        Pending::read(&self.driver, taken.map(|ticket| (Ok(()), ticket)))
+    }
+
+    /// For the SQLite adapter, whose transactions outlast a call.
+    #[doc(hidden)]
+    pub fn snapshot(&self) -> Result<VolumeSnapshot, Error> {
+        VolumeSnapshot::take(&self.driver)
+    }
+
+    /// Starts to read the blocks of `keys` into the cache, on other threads. It asks the mesh nothing, and for a
+    /// volume that is all in memory it does nothing.
+    pub fn prefetch(&self, keys: impl IntoIterator<Item: AsRef<[u8]>>) -> Prefetch {
+        Prefetch::start(&self.driver, keys.into_iter())
     }
 
     /// For the SQLite adapter, which reads many pages under one confirmation. What `body` sees may
     /// be stale or unacked, unless the caller keeps it from changing and confirms with `read`.
     #[doc(hidden)]
     pub fn read_unconfirmed<T>(&self, body: impl FnOnce(&View<'_>) -> T) -> Result<T, Error> {
-        self.driver.spin_while_locked();
-        self.driver.lock()?.instance.read_unconfirmed(body)
+        self.driver.read_unconfirmed(body)
     }
 
     /// For the SQLite adapter, whose own work must not end the instance. Writes of this many bytes
@@ -205,15 +225,12 @@ impl Volume {
         Pending::write(&self.driver, taken, false, |result, counter| *result = counter)
     }
 
-    /// Resolves to a copy of `key`'s value, if it has one.
+    /// Resolves to a copy of `key`'s value, if it has one. Like the scans, it reads the disk on another thread.
     ///
     /// # Errors
     /// [`Error::TooLarge`] if the key is over its [limit](crate::limits), and those of [`Self::read`].
     pub fn get(&self, key: impl AsRef<[u8]>) -> Pending<Option<Vec<u8>>> {
-        match limits::check_entry(key.as_ref(), None) {
-            Ok(()) => self.read(|view| view.get(key).map(<[u8]>::to_vec)),
-            Err(error) => Pending::new(&self.driver, Err(error), |_, _| ()),
-        }
+        self.driver.get(key.as_ref(), MissThread::Pool)
     }
 
     /// Copies out every key that starts with `prefix`. If they may be many, use [`Self::scan_page`].
@@ -221,16 +238,15 @@ impl Volume {
     /// # Errors
     /// Those of [`Self::read`].
     pub fn scan(&self, prefix: impl AsRef<[u8]>) -> Pending<Pairs> {
-        let copy = |(key, value): (&[u8], &[u8])| (key.to_vec(), value.to_vec());
-        self.scan_whole(KeyRange::prefix(prefix)).map(|page| page.iter().map(copy).collect())
+        self.driver.scan(KeyRange::prefix(prefix), MissThread::Pool)
     }
 
-    /// Resolves to all of `range` as it is now, in one page that copies nothing.
+    /// Resolves to all of `range` as it is now, in one page. That copies nothing if the volume is all in memory.
     ///
     /// # Errors
     /// Those of [`Self::read`].
     pub fn scan_whole(&self, range: KeyRange) -> Pending<ScanPage> {
-        self.read(|view| ScanPage::whole(view.store, range))
+        self.driver.scan_whole(range)
     }
 
     /// Resolves to the first keys of `range`: at most `limit`, and about
@@ -255,11 +271,7 @@ impl Volume {
     /// # Errors
     /// [`Error::BadRequest`] if `limit` is 0, and those of [`Self::read`].
     pub fn scan_page(&self, range: KeyRange, limit: usize) -> Pending<ScanPage> {
-        if limit == 0 {
-            let error = Error::BadRequest("a page must have room for a key".into());
-            return Pending::new(&self.driver, Err(error), |_, _| ());
-        }
-        self.read(|view| ScanPage::first(view.store, range)).map(|page| page.truncated(limit))
+        self.driver.scan_page(range, limit, MissThread::Pool)
     }
 
     /// Resolves to how full the volume is.
@@ -267,7 +279,8 @@ impl Volume {
     /// # Errors
     /// Those of [`Self::read`].
     pub fn usage(&self) -> Pending<VolumeUsage> {
-        self.read(|view| view.store.usage())
+        let taken = self.driver.step(|state| state.instance.take_read(|store| Ok(store.usage())));
+        Pending::read(&self.driver, taken)
     }
 
     /// Proves to a client that this program, and no clone, owned the volume after `challenge`

@@ -18,6 +18,10 @@ pub(crate) struct Locked<'a, T> {
     value: MutexGuard<'a, T>,
 }
 
+pub(super) fn called_from_a_body() -> Error {
+    Error::BadRequest("a body can use the volume only through its transaction or its view".into())
+}
+
 fn this_thread() -> usize {
     thread_local!(static MARK: u8 = const { 0 });
     MARK.with(|mark| std::ptr::from_ref(mark).addr())
@@ -42,8 +46,7 @@ impl<T> BodyLock<T> {
     pub fn check_outside(&self) -> Result<(), Error> {
         check_process()?;
         if self.holder.load(Ordering::Relaxed) == this_thread() {
-            let why = "a body can use the volume only through its transaction or its view";
-            return Err(Error::BadRequest(why.into()));
+            return Err(called_from_a_body());
         }
         Ok(())
     }

@@ -5,10 +5,13 @@
 
 mod host;
 mod lock;
+mod pool;
+mod reads;
 mod turn;
 
 pub(crate) use host::sleep_until;
 pub use host::{Completion, Disk, Inbox, Link};
+pub(crate) use reads::{RevocableStore, TakenCall};
 pub(crate) use turn::HeldTurn;
 
 use crate::disk::{DiskOp, Lane, News};
@@ -16,10 +19,11 @@ use crate::instance::{BareInstance, Booted, Instance, Launch, Output, Purpose, T
 use crate::recovery_watch::{HintedGenerations, RecoveryWatch};
 use crate::{Error, Options, check_process};
 use lock::{BodyLock, Locked};
+use reads::{OpenSnapshots, ReadAids};
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
 use std::time::SystemTime;
 use tallyguard_enclave::{DefaultPlatform, Platform};
@@ -39,6 +43,8 @@ pub(crate) struct Driver {
     pub turn: BodyLock<()>,
     /// It is outside the lock, since a body may drop a future.
     has_dropped_write: AtomicBool,
+    read_aids: OnceLock<Box<ReadAids>>,
+    cache_bytes: usize,
     /// None if the program keeps its own files.
     disk: Option<Box<dyn Disk>>,
     /// None only while this is dropped.
@@ -69,6 +75,7 @@ pub(crate) struct DriverState {
     waiters: VecDeque<(Ticket, Waker)>,
     /// Those who wait for the instance to end, and whether each has it ask the mesh.
     watchers: BTreeMap<u64, (Waker, bool)>,
+    snapshots: OpenSnapshots,
     tick_requested: bool,
     /// A close whose future is dropped leaves no handle, and its healing must go on.
     kept_alive: Option<Arc<Driver>>,
@@ -98,7 +105,7 @@ impl Driver {
         purpose: Purpose,
     ) -> Result<Arc<Self>, Error> {
         let instance = Instance::new(Launch::new(&credentials, purpose)?, options);
-        Self::join(instance, credentials, Some(Box::new(disk)), link)
+        Self::join(instance, credentials, Some(Box::new(disk)), link, options)
     }
 
     /// Starts to boot a volume whose program keeps its own files.
@@ -114,7 +121,7 @@ impl Driver {
             return Err(Error::BadLaunch(why.into()));
         }
         let instance = Instance::without_store(launch, options);
-        Self::join(instance, credentials, None, link)
+        Self::join(instance, credentials, None, link, options)
     }
 
     fn join(
@@ -122,6 +129,7 @@ impl Driver {
         credentials: Credentials,
         disk: Option<Box<dyn Disk>>,
         mut link: impl Link,
+        Options { cache_bytes, .. }: Options,
     ) -> Result<Arc<Self>, Error> {
         check_process()?;
         DefaultPlatform::report_opening();
@@ -135,20 +143,30 @@ impl Driver {
             opener: None,
             waiters: VecDeque::new(),
             watchers: BTreeMap::new(),
+            snapshots: OpenSnapshots::default(),
             tick_requested: false,
             kept_alive: None,
         });
         let driver = Arc::new_cyclic(|driver| {
             link.attach(Inbox(driver.clone()));
             let (turn, has_dropped_write) = Default::default();
-            Self { state, turn, has_dropped_write, disk, link: Some(Box::new(link)) }
+            let read_aids = OnceLock::new();
+            Self {
+                state,
+                turn,
+                read_aids,
+                cache_bytes,
+                has_dropped_write,
+                disk,
+                link: Some(Box::new(link)),
+            }
         });
         driver.disk.iter().for_each(|disk| disk.attach(Inbox(Arc::downgrade(&driver))));
         driver.step(|_| Ok(())).map(|()| driver)
     }
 
     pub fn lock(&self) -> Result<Locked<'_, DriverState>, Error> {
-        self.state.lock()
+        if self.is_in_a_body() { Err(lock::called_from_a_body()) } else { self.state.lock() }
     }
 
     pub fn free_disk_bytes(&self) -> Option<u64> {
@@ -166,9 +184,10 @@ impl Driver {
         self.step_locked(self.lock()?, input)
     }
 
-    /// A step that nobody waits for. It does nothing in a child of `fork`, or inside a body.
+    /// A step that nobody waits for. It does nothing in a child of `fork`, or under the lock.
     pub fn tell(self: &Arc<Self>, input: impl FnOnce(&mut DriverState)) {
-        let _ = self.step(|state| {
+        let Ok(state) = self.state.lock() else { return };
+        let _ = self.step_locked(state, |state| {
             input(state);
             Ok(())
         });
@@ -204,6 +223,9 @@ impl Driver {
             state.instance.with_bare(|bare| bare.end_on(dropped));
         }
         let mut effects = state.effects();
+        if state.instance.ended().is_some() {
+            self.wipe_what_was_read(&mut state);
+        }
         state.kept_alive = state.instance.heals_before_closing().then(|| self.clone());
         // Under the lock, so that no other thread's news or operation can overtake it.
         if let Some(disk) = &self.disk {

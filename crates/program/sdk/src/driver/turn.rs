@@ -1,8 +1,8 @@
-//! The turn to write, which an unlocked transaction holds while its body runs.
+//! The turn to write, which a transaction holds while its body runs outside the lock.
 //!
 //! It is taken before the volume's lock and given up after, since waking the next writer is slow.
 
-use super::lock::Locked;
+use super::lock::{Locked, called_from_a_body};
 use super::{Driver, DriverState};
 use crate::Error;
 use std::sync::Arc;
@@ -12,6 +12,9 @@ pub(crate) type HeldTurn<'a> = Locked<'a, ()>;
 impl Driver {
     pub(crate) fn take_turn(&self) -> Result<HeldTurn<'_>, Error> {
         self.state.check_outside()?;
+        if self.is_in_a_body() {
+            return Err(called_from_a_body());
+        }
         self.turn.lock()
     }
 

@@ -1,6 +1,7 @@
 //! A key and its value, laid out the same in memory, in logs and in checkpoints:
 //! `key length: u16, value length: u32, key, value`, little-endian.
 
+use crate::wiped::Wiped;
 use std::cmp::Ordering;
 
 pub(crate) const HEADER_LEN: usize = 6;
@@ -34,6 +35,12 @@ impl<'a> KeyChange<'a> {
 
     pub fn append_to(&self, out: &mut Vec<u8>) {
         self.with_pieces(|piece| out.extend_from_slice(piece));
+    }
+
+    pub fn encoded(&self) -> Wiped {
+        let mut bytes = Wiped(Vec::with_capacity(self.encoded_len()));
+        self.append_to(&mut bytes);
+        bytes
     }
 
     /// Fills the first [`Self::encoded_len`] bytes of `out`.

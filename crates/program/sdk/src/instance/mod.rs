@@ -19,6 +19,7 @@ mod batch;
 mod boot;
 mod bootable;
 mod budget;
+mod calls;
 mod checkpoint;
 mod cursor;
 mod deletion;
@@ -40,10 +41,8 @@ pub use ticket::Ticket;
 
 use crate::disk::{DiskOp, DiskResult, GroupId, Lane, News};
 use crate::format::Keys;
-use crate::format::entry::KeyChange;
 use crate::limits::MAX_BACKLOG;
-use crate::transaction::check_fit;
-use crate::{Error, Options, Refusal, Stall, Transaction, View};
+use crate::{Error, Options, Refusal, Stall};
 use boot::DiskCheck;
 use news::ToldNews;
 use owner::ServingStore;
@@ -325,48 +324,6 @@ impl Instance {
     /// While it is watched, an idle owner asks the mesh every ten ticks whether it has been fenced.
     pub fn set_watched(&mut self, is_watched: bool) {
         self.bare.ownership.is_watched = is_watched;
-    }
-
-    /// Runs a transaction now. Its result, even an `Err`, may be used only if the ticket succeeds.
-    ///
-    /// # Errors
-    /// Fails without running `body` if the instance takes no calls, or its backlog is full.
-    pub fn transact<T, E: From<Error>>(
-        &mut self,
-        body: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
-    ) -> Result<(Result<T, E>, Ticket), Error> {
-        let (owner, bare) = self.taking_writes()?;
-        let mut transaction = Transaction::new(&owner.store);
-        let result = body(&mut transaction).and_then(|value| Ok((value, transaction.finish()?)));
-        let result = result.map(|(value, changes)| (value, owner.commit(changes, bare)));
-        let wrote = matches!(result, Ok((_, true)));
-        let ticket = self.take_call(if wrote { CallKind::Write } else { CallKind::Read })?;
-        Ok((result.map(|(value, _)| value), ticket))
-    }
-
-    /// Like [`Self::transact`] with a body that only makes `change`, which is then not copied first.
-    pub(crate) fn set(&mut self, change: KeyChange) -> Result<(Result<(), Error>, Ticket), Error> {
-        let (owner, bare) = self.taking_writes()?;
-        let fits = check_fit(std::iter::once(change), &owner.store);
-        let result = fits.map(|()| owner.commit_one(change, bare));
-        let kind = if result.is_ok() { CallKind::Write } else { CallKind::Read };
-        Ok((result, self.take_call(kind)?))
-    }
-
-    /// Reads now. The result may be used only if the ticket succeeds.
-    ///
-    /// # Errors
-    /// Fails without running `body` if the instance takes no calls.
-    pub fn read<T>(&mut self, body: impl FnOnce(&View<'_>) -> T) -> Result<(T, Ticket), Error> {
-        Ok((self.read_unconfirmed(body)?, self.take_call(CallKind::Read)?))
-    }
-
-    /// Reads now, and asks the mesh nothing.
-    pub(crate) fn read_unconfirmed<T>(
-        &mut self,
-        body: impl FnOnce(&View<'_>) -> T,
-    ) -> Result<T, Error> {
-        Ok(body(&View::new(&self.serving()?.0.store)))
     }
 
     /// How many bytes may be written if the disk has `free` bytes, and still leave room for a checkpoint.

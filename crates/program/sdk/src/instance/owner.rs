@@ -7,11 +7,11 @@ use super::healing::Healing;
 use super::log::Log;
 use super::ownership::Course;
 use crate::Error;
+use crate::changes::Changes;
 use crate::disk::{DiskReply, DiskResult, Lane, is_shortage};
 use crate::format::chain::counter_of;
 use crate::format::entry::KeyChange;
 use crate::store::Store;
-use crate::transaction::Changes;
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::Record;
 

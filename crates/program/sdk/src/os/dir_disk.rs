@@ -1,7 +1,7 @@
 //! A volume's files in a real directory, served by a few blocking threads.
 
 use super::Directory;
-use super::signals::with_signals_blocked;
+use crate::signals::with_signals_blocked;
 use crate::{Completion, Disk, DiskOp, FileName, Lane};
 use std::io;
 use std::sync::Arc;

@@ -2,9 +2,9 @@
 //!
 //! A caller that blocks does the reading in that thread's place, so its reply wakes nobody else.
 
-use super::signals::with_signals_blocked;
 use super::store_sockets::StoreSockets;
 use crate::driver::sleep_until;
+use crate::signals::with_signals_blocked;
 use crate::{CHECK_INTERVAL, Inbox, Link, TICK};
 use mio::net::TcpStream;
 use mio::unix::SourceFd;

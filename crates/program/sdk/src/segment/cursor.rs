@@ -1,6 +1,5 @@
 //! Walks several sorted layers as one, in which the newest entry for a key hides the others.
 
-use super::pointer::BlockId;
 use super::reader::{ReadFailure, SegmentReader, SharedValue};
 use crate::format::entry::{Entries, HEADER_LEN, KeyChange};
 use crate::wiped::Wiped;
@@ -12,15 +11,13 @@ pub(crate) struct SortedPage {
     pub bytes: Arc<Wiped>,
     /// Of its first entry.
     pub offset: usize,
-    /// None if the bytes are a table's.
-    pub block: Option<BlockId>,
 }
 
 impl SortedPage {
     /// Leaves out the entries before `key`.
-    pub fn starting_at(key: &[u8], bytes: Arc<Wiped>, block: Option<BlockId>) -> Self {
+    pub fn starting_at(key: &[u8], bytes: Arc<Wiped>) -> Self {
         let before = Entries(&bytes).take_while(|entry| entry.key < key);
-        Self { offset: before.map(|entry| entry.encoded_len()).sum(), bytes, block }
+        Self { offset: before.map(|entry| entry.encoded_len()).sum(), bytes }
     }
 
     pub fn first(&self) -> Option<KeyChange<'_>> {

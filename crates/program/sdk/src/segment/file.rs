@@ -5,7 +5,7 @@ use super::cursor::SortedPage;
 use super::filter::FilterHash;
 use super::index::IndexBlock;
 use super::pointer::BlockPointer;
-use super::reader::{ReadFailure, SegmentReader};
+use super::reader::{BlockSource, ReadFailure, SegmentReader};
 use crate::format::segment_key::SegmentSalt;
 use crate::wiped::Wiped;
 use std::io;
@@ -73,11 +73,24 @@ impl SealedSegment {
 
     /// The plaintext of one or more blocks, end to end. It goes past the cache.
     pub fn read(&self, reader: SegmentReader, at: BlockPointer) -> Result<Arc<Wiped>, ReadFailure> {
+        let noted = |failure: &ReadFailure| {
+            if failure.is_damage() {
+                reader.source.note_damage(failure);
+            }
+        };
+        self.read_checked(reader.source, at).inspect_err(noted)
+    }
+
+    fn read_checked(
+        &self,
+        source: &dyn BlockSource,
+        at: BlockPointer,
+    ) -> Result<Arc<Wiped>, ReadFailure> {
         let file = self.facts.listed.file;
         if at.length > MAX_READ {
             return Err(self.damaged());
         }
-        let stored = reader.source.read_block(file, at.offset, at.length, at.hash);
+        let stored = source.read_block(file, at.offset, at.length, at.hash);
         let stored = stored.map_err(|error| ReadFailure { file, error })?;
         let is_true = BlockPointer::to(at.offset, &stored) == at;
         let opened = is_true.then(|| self.open(at.offset, Wiped(stored))).flatten();
@@ -137,7 +150,7 @@ impl SealedSegment {
         let index = self.cached(reader, group.pointer, BlockRole::Index)?;
         let at = IndexBlock::child_for(&index, key).ok_or_else(|| self.damaged())?.pointer;
         let block = self.cached(reader, at, BlockRole::Data)?;
-        let page = SortedPage::starting_at(key, block, Some(at.id()));
+        let page = SortedPage::starting_at(key, block);
         Ok(page.first().is_some_and(|entry| entry.key == key).then_some(page))
     }
 }

@@ -24,7 +24,6 @@ pub(crate) use cache::BlockCache;
 pub(crate) use cursor::{KeyBounds, MergedCursor, PageSource, SortedPage};
 pub(crate) use file::RetiredSegment;
 pub(crate) use job::{BuiltSegment, JobId, JobPiece, SegmentJob};
-pub(crate) use pointer::BlockId;
 pub(crate) use reader::SegmentReader;
 pub use reader::{BlockSource, ReadFailure, SharedValue};
 pub(crate) use runs::Runs;

@@ -3,7 +3,7 @@
 use tallyguard_protocol::ids::Hash;
 
 /// Names some blocks by their hash. Each segment has a key of its own, so no two have a block in common.
-pub(crate) type BlockId = u128;
+pub(super) type BlockId = u128;
 
 /// `offset: u32, length: u32, hash: [u8; 32]`
 pub(super) type EncodedPointer = [u8; 40];

@@ -23,6 +23,9 @@ pub trait BlockSource: Sync {
         length: u32,
         hash: Hash,
     ) -> io::Result<Vec<u8>>;
+
+    /// Hears that a read has shown a file to be damaged.
+    fn note_damage(&self, _failure: &ReadFailure) {}
 }
 
 /// Why a block of a segment could not be used.

@@ -73,8 +73,7 @@ impl PageSource for RunWalk {
         while let Some(part) = parts.get(*at).filter(|part| bounds.ends_after(&part.first_key)) {
             let (segment, from) = (&part.segment, bounds.start.as_slice().max(&part.first_key));
             let damaged = || segment.damaged();
-            let page =
-                |at: BlockPointer, bytes| SortedPage::starting_at(from, bytes, Some(at.id()));
+            let page = |bytes| SortedPage::starting_at(from, bytes);
             if let Some(IndexPlace { block, next }) = &mut self.index {
                 let index = IndexBlock::parse(block).ok_or_else(damaged)?;
                 if *next < index.children() {
@@ -84,7 +83,7 @@ impl PageSource for RunWalk {
                     }
                     (*next, self.blocks_read) = (*next + 1, self.blocks_read + 1);
                     let block = segment.cached(reader, child.pointer, BlockRole::Data)?;
-                    return Ok(Some(page(child.pointer, block)));
+                    return Ok(Some(page(block)));
                 }
                 self.index = None;
             }
@@ -101,7 +100,7 @@ impl PageSource for RunWalk {
             self.group = Some(next + 1);
             if self.blocks_read >= BLOCKS_BEFORE_SPANS {
                 let span = BlockPointer::decode(group.more.first().ok_or_else(damaged)?);
-                return Ok(Some(page(span, segment.read(reader, span)?)));
+                return Ok(Some(page(segment.read(reader, span)?)));
             }
             let block = segment.cached(reader, group.pointer, BlockRole::Index)?;
             let next =

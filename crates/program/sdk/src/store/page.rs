@@ -41,7 +41,7 @@ fn first_key(bytes: &[u8]) -> &[u8] {
 }
 
 impl StorePage {
-    pub(super) fn new(bytes: Vec<u8>) -> Self {
+    pub fn new(bytes: Vec<u8>) -> Self {
         Self { lead: lead_of(first_key(&bytes)), bytes: Arc::new(Wiped(bytes)) }
     }
 
@@ -111,18 +111,14 @@ impl StorePage {
         Entries(&self.bytes[self.find(key)]).next()
     }
 
-    pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
-        self.entry(key)?.value
-    }
-
     pub(super) fn share_entry(&self, key: &[u8]) -> Option<SortedPage> {
         let place = self.find(key);
-        let shared = || SortedPage { bytes: self.bytes.clone(), offset: place.start, block: None };
+        let shared = || SortedPage { bytes: self.bytes.clone(), offset: place.start };
         (!place.is_empty()).then(shared)
     }
 
     pub(super) fn share_from(&self, key: &[u8]) -> SortedPage {
-        SortedPage::starting_at(key, self.bytes.clone(), None)
+        SortedPage::starting_at(key, self.bytes.clone())
     }
 
     /// Takes out any entry for that key, and puts `entry` in its place if that `stays`.

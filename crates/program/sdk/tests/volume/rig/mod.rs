@@ -25,7 +25,8 @@ use tallyguard_sdk::testbed::{Files, MemoryCell};
 use tallyguard_sdk::{Booted, Code, DiskOp, DiskReply, DiskResult, Error, GroupId, Lane, Options};
 
 pub const VOLUME: VolumeId = VolumeId([7; 16]);
-pub const OPTIONS: Options = Options { timeout: Duration::from_secs(60), checkpoint_after: 200 };
+pub const OPTIONS: Options =
+    Options { timeout: Duration::from_secs(60), checkpoint_after: 200, cache_bytes: 4 << 10 };
 
 pub type Content = BTreeMap<Vec<u8>, Vec<u8>>;
 

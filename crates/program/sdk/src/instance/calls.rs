@@ -1,0 +1,100 @@
+//! The calls that read and write a key-value volume.
+
+use super::{CallKind, Instance, Ticket};
+use crate::changes::{Changes, check_fit};
+use crate::format::entry::KeyChange;
+use crate::segment::{BlockSource, SegmentReader};
+use crate::store::Store;
+use crate::{Error, Transaction, View};
+
+impl Instance {
+    /// Runs a transaction now. Its result, even an `Err`, may be used only if the ticket succeeds.
+    /// It fails if it needs a segment: see [`Self::transact_through`].
+    ///
+    /// # Errors
+    /// Fails without running `body` if the instance takes no calls, or its backlog is full.
+    pub fn transact<T, E: From<Error>>(
+        &mut self,
+        body: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
+    ) -> Result<(Result<T, E>, Ticket), Error> {
+        let ran = Transaction::run(self.store_to_change()?, SegmentReader::in_memory(None), body);
+        self.commit(ran)
+    }
+
+    /// Like [`Self::transact`], for a driver that can wait for `blocks`. It has no cache.
+    ///
+    /// # Errors
+    /// Those of [`Self::transact`].
+    pub fn transact_through<T, E: From<Error>>(
+        &mut self,
+        blocks: &dyn BlockSource,
+        body: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
+    ) -> Result<(Result<T, E>, Ticket), Error> {
+        let ran = Transaction::run(self.store_to_change()?, SegmentReader::uncached(blocks), body);
+        self.commit(ran)
+    }
+
+    /// Ends a transaction whose body has run. No write on which that depends may have come since.
+    pub(crate) fn commit<T, E: From<Error>>(
+        &mut self,
+        ran: Result<(T, Changes), E>,
+    ) -> Result<(Result<T, E>, Ticket), Error> {
+        let (owner, bare) = self.taking_writes()?;
+        let result = ran.and_then(|(value, changes)| {
+            check_fit(changes.entries(), &owner.store)?;
+            Ok((value, owner.commit(changes, bare)))
+        });
+        let wrote = matches!(result, Ok((_, true)));
+        let ticket = self.take_call(if wrote { CallKind::Write } else { CallKind::Read })?;
+        Ok((result.map(|(value, _)| value), ticket))
+    }
+
+    /// Like [`Self::transact`] with a body that only makes `change`, which is then not copied first.
+    pub(crate) fn set(&mut self, change: KeyChange) -> Result<(Result<(), Error>, Ticket), Error> {
+        let (owner, bare) = self.taking_writes()?;
+        let fits = check_fit(std::iter::once(change), &owner.store);
+        let result = fits.map(|()| owner.commit_one(change, bare));
+        let kind = if result.is_ok() { CallKind::Write } else { CallKind::Read };
+        Ok((result, self.take_call(kind)?))
+    }
+
+    /// Reads now. The result may be used only if the ticket succeeds.
+    ///
+    /// # Errors
+    /// Fails without running `body` if the instance takes no calls. It also fails if `body` needs a segment: see
+    /// [`Self::read_through`].
+    pub fn read<T>(&mut self, body: impl FnOnce(&View<'_>) -> T) -> Result<(T, Ticket), Error> {
+        let value = View::new(self.store()?, SegmentReader::in_memory(None)).show_to(body)?;
+        Ok((value, self.take_call(CallKind::Read)?))
+    }
+
+    /// Like [`Self::read`], for a driver that can wait for `blocks`. A failed read, too, counts only if the
+    /// ticket succeeds.
+    ///
+    /// # Errors
+    /// Fails without running `body` if the instance takes no calls.
+    pub fn read_through<T>(
+        &mut self,
+        blocks: &dyn BlockSource,
+        body: impl FnOnce(&View<'_>) -> T,
+    ) -> Result<(Result<T, Error>, Ticket), Error> {
+        self.take_read(|store| View::new(store, SegmentReader::uncached(blocks)).show_to(body))
+    }
+
+    pub(crate) fn take_read<T>(
+        &mut self,
+        look: impl FnOnce(&Store) -> T,
+    ) -> Result<(T, Ticket), Error> {
+        Ok((look(self.store()?), self.take_call(CallKind::Read)?))
+    }
+
+    /// What it shows may be stale or unacked.
+    pub(crate) fn store(&mut self) -> Result<&Store, Error> {
+        Ok(&self.serving()?.0.store)
+    }
+
+    /// The same, unless a write would be turned away.
+    pub(crate) fn store_to_change(&mut self) -> Result<&Store, Error> {
+        Ok(&self.taking_writes()?.0.store)
+    }
+}

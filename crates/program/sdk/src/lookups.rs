@@ -1,0 +1,115 @@
+//! The reads that have no closure: gets and scans. So they can wait for the disk on another thread.
+
+use crate::driver::Driver;
+use crate::late_read::LateRead;
+use crate::limits::{self, MAX_BORROWED, MAX_PAGE};
+use crate::segment::{SegmentReader, SortedPage};
+use crate::store::Store;
+use crate::wiped::Wiped;
+use crate::{Error, KeyRange, Pairs, Pending, ScanPage, View};
+use std::sync::Arc;
+
+/// Where a call waits for a block that is not in the cache.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum MissThread {
+    /// For a caller that is about to block anyway.
+    Callers,
+    Pool,
+}
+
+fn copy_value(found: Option<SortedPage>) -> Option<Vec<u8>> {
+    found?.first()?.value.map(<[u8]>::to_vec)
+}
+
+impl Driver {
+    pub(crate) fn get(
+        self: &Arc<Self>,
+        key: &[u8],
+        thread: MissThread,
+    ) -> Pending<Option<Vec<u8>>> {
+        // A snapshot of the table would make each write meanwhile copy a part of it.
+        let look = |store: &Store| match store.peek(key) {
+            Some(value) => Ok(value.map(<[u8]>::to_vec)),
+            None => Err(store.runs().clone()),
+        };
+        let taken = limits::check_entry(key, None)
+            .and_then(|()| self.step(|state| state.instance.take_read(look)));
+        let (runs, ticket) = match taken {
+            Ok((Err(runs), ticket)) => (runs, ticket),
+            Ok((Ok(value), ticket)) => return Pending::read(self, Ok((Ok(value), ticket))),
+            Err(error) => return Pending::read(self, Err(error)),
+        };
+        let reader = self.reader_of(&runs);
+        if thread == MissThread::Callers {
+            let found = runs.find(reader, key).map(copy_value).map_err(Error::from);
+            return Pending::read(self, self.confirming(found, ticket));
+        }
+        if let Ok(found) = runs.find(SegmentReader::in_memory(reader.cache), key) {
+            return Pending::read(self, Ok((Ok(copy_value(found)), ticket)));
+        }
+        let key = Wiped(key.to_vec());
+        let read =
+            move |driver: &Arc<Self>| Ok(copy_value(runs.find(driver.reader_of(&runs), &key)?));
+        Pending::late(self, ticket, LateRead::start(self, ticket, read))
+    }
+
+    pub(crate) fn scan(self: &Arc<Self>, range: KeyRange, thread: MissThread) -> Pending<Pairs> {
+        let copy = |(key, value): (&[u8], &[u8])| (key.to_vec(), value.to_vec());
+        let layered = move |view: &View, range| {
+            let (mut cursor, mut pairs, mut bytes) = (view.cursor(range), Pairs::new(), 0);
+            while let Some(pair @ (key, value)) = cursor.next()? {
+                bytes += key.len() + value.len();
+                limits::check("scan", bytes, MAX_BORROWED)?;
+                pairs.push(copy(pair));
+            }
+            Ok(pairs)
+        };
+        self.scan_with(range, thread, usize::MAX, |page| page.iter().map(copy).collect(), layered)
+    }
+
+    pub(crate) fn scan_whole(self: &Arc<Self>, range: KeyRange) -> Pending<ScanPage> {
+        let layered =
+            |view: &View, range: KeyRange| ScanPage::copy_all(view.cursor(range.clone()), range);
+        self.scan_with(range, MissThread::Pool, usize::MAX, |page| page, layered)
+    }
+
+    pub(crate) fn scan_page(
+        self: &Arc<Self>,
+        range: KeyRange,
+        limit: usize,
+        thread: MissThread,
+    ) -> Pending<ScanPage> {
+        if let Err(error) = ScanPage::check_limit(limit) {
+            return Pending::read(self, Err(error));
+        }
+        let layered = move |view: &View, range| view.scan_page(range, limit);
+        self.scan_with(range, thread, MAX_PAGE, |page| page.truncated(limit), layered)
+    }
+
+    /// A volume that is all in memory gives `shared` about `bytes` of its pages. Any other runs `layered`.
+    fn scan_with<T: Send + 'static>(
+        self: &Arc<Self>,
+        range: KeyRange,
+        thread: MissThread,
+        bytes: usize,
+        shared: impl FnOnce(ScanPage) -> T,
+        layered: impl FnOnce(&View, KeyRange) -> Result<T, Error> + Send + 'static,
+    ) -> Pending<T> {
+        let (store, ticket) = match self.step(|state| state.instance.take_read(Store::clone)) {
+            Ok(taken) => taken,
+            Err(error) => return Pending::read(self, Err(error)),
+        };
+        if !store.runs().is_layered() {
+            let page = ScanPage::share(&store, range, bytes);
+            drop(store);
+            return Pending::read(self, Ok((Ok(shared(page)), ticket)));
+        }
+        let read = move |driver: &Arc<Self>| {
+            layered(&View::new(&store, driver.reader_of(store.runs())), range)
+        };
+        match thread {
+            MissThread::Callers => Pending::read(self, self.confirming(read(self), ticket)),
+            MissThread::Pool => Pending::late(self, ticket, LateRead::start(self, ticket, read)),
+        }
+    }
+}
