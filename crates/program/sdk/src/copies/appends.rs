@@ -25,7 +25,7 @@ const MAX_LAG: Size = Size { usual: 4 << 20, shrunk: 4 << 10 };
 const PATIENCE_TICKS: u8 = 4;
 
 #[derive(Default)]
-pub(super) struct Appends {
+pub(super) struct AppendQuorums {
     /// The pieces of each record or file that lacks two zones. A new link is sent them all.
     unsettled: Vec<(LinkUse, FilePiece)>,
     awaited: SmallVec<[AwaitedAppend; 1]>,
@@ -58,7 +58,7 @@ pub(super) struct NewAppend {
     pub reply: DiskReply,
 }
 
-impl Appends {
+impl AppendQuorums {
     pub fn submit(&mut self, append: NewAppend, links: &mut GroupLinks) {
         let NewAppend { lane, file, mut offset, mut bytes, ends, reply } = append;
         let purpose = match (file.kind, offset, ends) {

@@ -1,6 +1,6 @@
 //! The disk over stores as a state machine: no socket, clock or randomness.
 
-use super::appends::{Appends, NewAppend};
+use super::appends::{AppendQuorums, NewAppend};
 use super::blocks::{BlockReads, no_store_answered};
 use super::boot_files::CheckedFiles;
 use super::links::{CopiesOutput, GroupLinks, LinkUse, StoreLinkId};
@@ -24,7 +24,7 @@ pub struct BlockTicket(pub(super) u64);
 pub struct CopiesCore {
     links: GroupLinks,
     role: LaunchRole,
-    appends: Appends,
+    appends: AppendQuorums,
     blocks: BlockReads,
     space: SignedSpace,
 }
@@ -50,7 +50,7 @@ impl CopiesCore {
         Self {
             links: GroupLinks::new(volume, own_machine),
             role: LaunchRole::Booting(Box::default()),
-            appends: Appends::default(),
+            appends: AppendQuorums::default(),
             blocks: BlockReads::default(),
             space: SignedSpace::new(volume.space()),
         }
@@ -135,7 +135,7 @@ impl CopiesCore {
                 }
                 links.hang_up_all();
                 self.blocks.end_all(links);
-                (self.role, self.appends) = (LaunchRole::Ended, Appends::default());
+                (self.role, self.appends) = (LaunchRole::Ended, AppendQuorums::default());
             }
             _ => {}
         }
@@ -278,6 +278,9 @@ impl CopiesCore {
         let links = &mut self.links;
         match &mut self.role {
             LaunchRole::Booting(boot) => {
+                if boot.search.as_mut().is_some_and(|it| std::mem::take(&mut it.is_fetching)) {
+                    links.outputs.push_back(CopiesOutput::Word(StoresWord::Fetching));
+                }
                 if let Some(failure) = boot.search.as_ref().and_then(|it| it.failure(links)) {
                     boot.search = None;
                     let lacking = Ok(DiskReply::Lacking(failure));

@@ -21,6 +21,8 @@ pub(super) struct HeadSearch {
     /// What each store has said on its present link.
     standings: BTreeMap<u8, StoreStanding>,
     fetches: Vec<(Listed, RangeRead)>,
+    /// Some bytes have come since the last tick.
+    pub is_fetching: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -36,7 +38,7 @@ impl HeadSearch {
     pub fn start(head: Digest, files: &mut CheckedFiles, links: &mut GroupLinks) -> Self {
         files.aim_at(head);
         links.tell(links.all(), &ToStore::Ask { head });
-        Self { head, standings: BTreeMap::new(), fetches: Vec::new() }
+        Self { head, standings: BTreeMap::new(), fetches: Vec::new(), is_fetching: false }
     }
 
     pub fn link_up(&self, link: StoreLinkId, links: &mut GroupLinks) {
@@ -64,6 +66,7 @@ impl HeadSearch {
         bytes: &mut Bytes,
         links: &mut GroupLinks,
     ) {
+        self.is_fetching = true;
         let on_it = self.fetches.iter_mut().filter(|fetch| fetch.1.link == link);
         on_it.for_each(|fetch| fetch.1.hear(id, bytes, links));
     }

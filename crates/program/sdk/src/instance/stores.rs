@@ -13,6 +13,8 @@ pub enum StoresWord {
     },
     /// That is no longer so.
     Occupied,
+    /// The files of a listing are still arriving, so its time does not count against the boot.
+    Fetching,
     /// This owner may have been replaced, or the mesh may have begun to answer again.
     AskTheMesh,
 }
@@ -23,6 +25,7 @@ impl Instance {
         self.with_bare(|bare| match (word, bare.claimant()) {
             (StoresWord::Vacant { epoch }, Some(claimant)) => claimant.promote(epoch),
             (StoresWord::Occupied, Some(claimant)) => claimant.withdraw_promotion(),
+            (StoresWord::Fetching, Some(claimant)) => claimant.note_progress(),
             (StoresWord::AskTheMesh, None) => {
                 bare.ask_who_owns();
                 bare.channel.resend_now();
