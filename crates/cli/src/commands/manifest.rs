@@ -180,6 +180,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
                         space: copies.space().map_or(SpaceWanted::AsBefore, SpaceWanted::Exactly),
                         near: None,
                     },
+                    false if copies.is_given() => CopiesWanted::One,
                     false => CopiesWanted::AsBefore,
                 },
                 timeout: timeout.timeout,

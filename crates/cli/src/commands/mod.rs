@@ -29,6 +29,7 @@ mod signer;
 mod sim;
 mod status;
 mod store;
+mod stores;
 mod volume;
 
 use crate::output::OutputMode;
@@ -53,6 +54,7 @@ pub enum CliCommand {
     Signer(signer::Args),
     Config(config::Args),
     Cell(cell::Args),
+    Stores(stores::Args),
     Manifest(manifest::Args),
     Platform(platform::Args),
     Node(node::Args),
@@ -96,6 +98,7 @@ impl CliCommand {
             Self::Signer(args) => signer::run(args, output),
             Self::Config(args) => config::run(args, output),
             Self::Cell(args) => cell::run(args, output),
+            Self::Stores(args) => stores::run(args, output),
             Self::Manifest(args) => manifest::run(args, output),
             Self::Platform(args) => platform::run(args, output),
             Self::Node(args) => node::run(args, output),

@@ -30,7 +30,7 @@ pub fn wanted(
     if Register::read(&mesh.path)?.get(volume)?.is_some_and(|entry| entry.copies.is_some()) {
         say(format_args!("warning: volume {volume:?} has been given copies; add --copies 3"));
     }
-    Ok(CopiesWanted::One)
+    Ok(CopiesWanted::OneRegardless)
 }
 
 /// The flags must agree with the manifest.

@@ -1,3 +1,5 @@
+mod copies;
+mod homes;
 mod list;
 mod name;
 mod promote;
@@ -41,6 +43,8 @@ enum Verb {
     Versions(versions::Args),
     Name(name::Args),
     Promote(promote::Args),
+    Homes(homes::Args),
+    Copies(copies::Args),
     /// Show the volume's counter, digest, owner, program and machine, with its cell's signature.
     Inspect {
         /// Its name, or its id from a node's log.
@@ -74,6 +78,8 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         Verb::Versions(args) => versions::run(&mesh, args, timeout, output),
         Verb::Name(args) => name::run(&mesh, args, timeout, output),
         Verb::Promote(args) => promote::run(&mesh, args, timeout, output),
+        Verb::Homes(args) => homes::run(&mesh, args, output),
+        Verb::Copies(args) => copies::run(&mesh, args, timeout, output),
         Verb::Inspect { name } => {
             let registered = Names::read(&mesh)?.find_volume(&name)?;
             let name = registered.as_ref().unwrap_or(&name);

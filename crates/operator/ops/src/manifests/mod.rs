@@ -197,8 +197,11 @@ pub fn sign_programs(
         check_may_sign(signer, what, |limits| limits.allow_launch(&release.program, volume))?;
     }
     let named = hints.cell.map(|name| mesh.cell(Some(name))).transpose()?;
-    let hints =
-        if claims(release, hints) { hints } else { Hints { copies: CopiesWanted::One, ..hints } };
+    let hints = if claims(release, hints) {
+        hints
+    } else {
+        Hints { copies: CopiesWanted::OneRegardless, ..hints }
+    };
     check_size(mesh, signer, release, volumes, None)?;
     old_cells::check_take_entered_only(mesh, hints.timeout)?;
     let takes_up = hints.cell_is_binding && hints.newness == Newness::Unstated;

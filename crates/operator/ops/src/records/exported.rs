@@ -9,7 +9,7 @@ use tallyguard_protocol::order::Action;
 pub(crate) const EXPORTED: &str = "exported";
 
 /// For a command that would take the copy's lack of volumes and floors for the mesh's.
-pub(crate) fn check_is_whole(mesh: &Path) -> Result<()> {
+pub fn check_is_whole(mesh: &Path) -> Result<()> {
     let mark = mesh.join(EXPORTED);
     match exists(&mark)? {
         true => Err(invalid!(

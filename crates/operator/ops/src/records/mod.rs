@@ -3,7 +3,7 @@
 pub mod directory;
 pub mod enrolment;
 pub(crate) mod entering;
-pub(crate) mod exported;
+pub mod exported;
 pub(crate) mod floor_advice;
 pub(crate) mod floor_notes;
 pub mod floor_records;

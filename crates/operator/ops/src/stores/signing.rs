@@ -22,8 +22,10 @@ pub const LEAST_SPACE: ByteSize = ByteSize::mib(1);
 pub enum CopiesWanted {
     /// Each volume keeps its group and its space, if it has copies.
     AsBefore,
-    /// Whatever the register says. Such a manifest cannot open a volume that has copies.
+    /// No volume may have copies.
     One,
+    /// One, whatever the register says. Such a manifest cannot claim a volume that has copies.
+    OneRegardless,
     Three {
         space: SpaceWanted,
         /// A volume that has no group yet gets one that has this machine.
@@ -54,7 +56,7 @@ pub struct GroupLoad {
 #[derive(Debug, Default)]
 pub struct GroupLoads(BTreeMap<u32, GroupLoad>);
 
-/// A store allows a volume some slack beyond its space.
+/// A store lets a volume pass its space by a little, and the disk must hold that too.
 fn reservation(space: u64) -> u64 {
     space.saturating_add(space / 8).saturating_add(1 << 20)
 }
@@ -119,7 +121,11 @@ impl<'a> GroupChooser<'a> {
         before: Option<SignedCopies>,
     ) -> Result<Option<SignedCopies>> {
         let (space, near) = match (self.wanted, before) {
-            (CopiesWanted::One, _) | (CopiesWanted::AsBefore, None) => return Ok(None),
+            (CopiesWanted::One, Some(_)) => {
+                return Err(invalid!("volume {volume:?} has copies, and cannot go back to one"));
+            }
+            (CopiesWanted::OneRegardless, _)
+            | (CopiesWanted::One | CopiesWanted::AsBefore, None) => return Ok(None),
             (CopiesWanted::AsBefore, Some(_)) => (SpaceWanted::AsBefore, None),
             (CopiesWanted::Three { space, near }, _) => (space, near),
         };

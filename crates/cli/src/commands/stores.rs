@@ -1,0 +1,153 @@
+use crate::args::{MeshArg, TimeoutArg};
+use crate::output::OutputMode;
+use crate::table::table;
+use anyhow::Result;
+use serde_json::json;
+use std::time::Duration;
+use tallyguard_daemon::logging::say;
+use tallyguard_ops::files::config::{ByteSize, Name};
+use tallyguard_ops::records::register::Register;
+use tallyguard_ops::stores::counting::{self, CopyCount};
+use tallyguard_ops::stores::hosts::StoreHosts;
+use tallyguard_ops::stores::plan::StorePlan;
+use tallyguard_ops::stores::planner::{self, Replanning};
+use tallyguard_ops::stores::signing::{GroupLoads, capacity_of};
+use tallyguard_ops::waiting::retry;
+use tallyguard_ops::{MeshDir, invalid, unavailable};
+use tallyguard_protocol::group::StoreGroup;
+
+/// A write needs receipts from this many zones.
+const ZONES_FOR_A_WRITE: usize = 2;
+
+/// Put the config's hosts in groups that keep volumes' copies, and see whether one may stop.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    mesh: MeshArg,
+    #[command(subcommand)]
+    verb: Verb,
+}
+
+#[derive(clap::Subcommand)]
+enum Verb {
+    /// Give each new host a group, and give another the place of each that is gone, draining or revoked.
+    ///
+    /// It asks no machine, and moves no volume. A volume goes to its new group once it has been signed and
+    /// launched again.
+    Plan,
+    /// List the volumes whose group has been replaced since they were signed, one on each line.
+    Outdated,
+    /// Exit 0 if every volume that these hosts keep could go on without them, and 3 if not.
+    ///
+    /// It reserves nothing, so stop the hosts of only one zone at a time.
+    SafeToStop {
+        #[arg(required = true, value_name = "MACHINE")]
+        hosts: Vec<Name>,
+        /// Ask again until it is safe, or until --timeout.
+        #[arg(long)]
+        wait: bool,
+        #[command(flatten)]
+        timeout: TimeoutArg,
+    },
+}
+
+pub fn run(args: Args, output: OutputMode) -> Result<()> {
+    let mesh = args.mesh.open()?;
+    match args.verb {
+        Verb::Plan => plan(&mesh, output),
+        Verb::Outdated => outdated(&mesh, output),
+        Verb::SafeToStop { hosts, wait, timeout: TimeoutArg { timeout } } => {
+            let patience = if wait { timeout } else { Duration::ZERO };
+            retry(patience, || safe_to_stop(&mesh, &hosts, timeout, output))
+        }
+    }
+}
+
+fn plan(mesh: &MeshDir, output: OutputMode) -> Result<()> {
+    let Replanning { plan, added, replaced, stuck, free } = planner::replan(mesh)?;
+    if plan.current().next().is_none() {
+        return Err(invalid!(
+            "a group needs a [[host]] in each of three zones, and the config lacks them"
+        ));
+    }
+    let (hosts, loads) =
+        (StoreHosts::of(mesh)?, GroupLoads::read(&Register::read(&mesh.path)?, &plan)?);
+    let members =
+        |group: &StoreGroup| Vec::from_iter(group.machines().map(|(_, it)| hosts.name_of(it)));
+    let row = |group: &StoreGroup| {
+        let load = loads.of(group.number);
+        [
+            group.number.to_string(),
+            members(group).join(" "),
+            load.volumes.to_string(),
+            ByteSize(load.reserved).to_string(),
+            ByteSize(capacity_of(group, &hosts)).to_string(),
+        ]
+    };
+    let heading = ["GROUP", "HOSTS", "VOLUMES", "RESERVED", "CAPACITY"];
+    let mut lines = vec![table(heading, plan.current().map(row))];
+    lines.extend(replaced.iter().map(|(old, new)| format!("group {new} replaces group {old}")));
+    let free = Vec::from_iter(free.into_iter().map(|it| hosts.name_of(it)));
+    lines.extend((!free.is_empty()).then(|| format!("in no group: {}", free.join(" "))));
+    let outdated: usize = plan.current().map(|group| loads.of(group.number).outdated).sum();
+    lines.extend((outdated > 0).then(|| {
+        format!(
+            "{outdated} volumes must be signed and launched again; see `tallyguard stores outdated`"
+        )
+    }));
+    for (group, why) in &stuck {
+        say(format_args!("warning: group {group} still has a host that should leave: {why}"));
+    }
+    let group = |group: &StoreGroup| {
+        let load = loads.of(group.number);
+        json!({
+            "number": group.number,
+            "hosts": members(group),
+            "volumes": load.volumes,
+            "reserved": load.reserved,
+            "capacity": capacity_of(group, &hosts),
+            "stuck": stuck.iter().find(|(number, _)| *number == group.number).map(|(_, why)| why),
+        })
+    };
+    let groups = Vec::from_iter(plan.current().map(group));
+    let report = json!({"groups": groups, "added": added, "replaced": replaced, "free": free, "outdated": outdated});
+    Ok(output.print(&report, lines.join("\n"))?)
+}
+
+fn outdated(mesh: &MeshDir, output: OutputMode) -> Result<()> {
+    let (plan, mut names) = (StorePlan::read(&mesh.path)?, Vec::new());
+    for volume in Register::read(&mesh.path)?.with_copies()? {
+        let is_outdated = plan.latest(volume.copies.group)?.number != volume.copies.group;
+        names.extend(is_outdated.then_some(volume.name));
+    }
+    names.sort();
+    Ok(output.print(&json!({"volumes": names}), names.join("\n"))?)
+}
+
+fn safe_to_stop(
+    mesh: &MeshDir,
+    names: &[Name],
+    timeout: Duration,
+    output: OutputMode,
+) -> Result<()> {
+    let machines = names.iter().map(|name| mesh.machine(name)).collect::<Result<Vec<_>>>()?;
+    let mut counts = counting::count(mesh, counting::kept_by(mesh, &machines)?, timeout)?;
+    counts.retain(CopyCount::is_live);
+    let mut at_risk = counts.iter().filter(|it| it.zones_without(&machines) < ZONES_FOR_A_WRITE);
+    if let Some(first) = at_risk.next() {
+        return Err(unavailable!(
+            "it is not safe: {} volumes, such as {:?}, would have copies in fewer than two zones; \
+             see `tallyguard volume copies --fewer-than 3`",
+            1 + at_risk.count(),
+            first.volume.name
+        ));
+    }
+    let serves = |count: &&CopyCount| count.owner().is_some_and(|it| machines.contains(&it));
+    let serving = Vec::from_iter(counts.iter().filter(serves).map(|count| &count.volume.name));
+    let mut text = format!("it is safe: {} volumes have copies in two other zones", counts.len());
+    if !serving.is_empty() {
+        text +=
+            &format!("\nthe programs of {} of them run there, and need standbys", serving.len());
+    }
+    Ok(output.print(&json!({"safe": true, "volumes": counts.len(), "serving": serving}), text)?)
+}

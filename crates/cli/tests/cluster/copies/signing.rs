@@ -1,0 +1,97 @@
+//! Who may be given copies, and where they may run.
+
+use super::{await_copies, kv_on, on_host, with_hosts};
+use crate::support::{BINARY, Mesh, Outcome, Program, run};
+use serde_json::Value;
+
+fn sign(mesh: &Mesh, flags: &str) -> Outcome {
+    let fixed = ["manifest", "program", "--name", "kv", "--image", BINARY, "--out", "manifests"];
+    let mut command = mesh.command(&fixed);
+    command.args(["--security-version", "1"]).args(flags.split(' '));
+    run(command.args(["--", "enclave", "kv"]))
+}
+
+fn json_of(mesh: &Mesh, words: &str) -> Value {
+    run(mesh.command(&Vec::from_iter(words.split(' '))).arg("--json")).ok().json()
+}
+
+fn edit_config(mesh: &Mesh, edit: impl FnOnce(String) -> String) {
+    let path = mesh.dir.join("tallyguard.toml");
+    std::fs::write(&path, edit(std::fs::read_to_string(&path).unwrap())).unwrap();
+}
+
+#[test]
+fn signing_fills_the_emptiest_group_and_overfills_none() {
+    let mesh = with_hosts(9);
+    edit_config(&mesh, |text| text.replace("\"1.0 PiB\"", "\"10 GiB\""));
+    sign(&mesh, "--volume a --copies 3").fails(2, "give it a --space");
+    sign(&mesh, "--volume a --volume b --volume c --copies 3 --space 5GiB")
+        .fails(2, "left; add hosts");
+    sign(&mesh, "--volume a --volume b --copies 3 --space 5GiB").ok();
+    let group = |name| json_of(&mesh, &format!("volume homes {name}"))["group"].clone();
+    assert_eq!([group("a"), group("b")], [1, 2]);
+    sign(&mesh, "--volume a --copies 3 --space 10GiB").fails(2, "left; add hosts");
+    sign(&mesh, "--volume a --copies 3 --space 1GiB").fails(2, "cannot be lowered");
+    sign(&mesh, "--volume a --copies 1").fails(2, "has copies");
+
+    sign(&mesh, "--volume b --volume plain").ok();
+    let text = |name| std::fs::read_to_string(mesh.scratch(&format!("manifests/{name}.manifest")));
+    assert!(text("b").unwrap().contains("copies") && !text("plain").unwrap().contains("copies"));
+    let outsider = json_of(&mesh, "volume homes a")["homes"][0].clone();
+    let run_b = ["run", "kv", "--manifest", "manifests/b.manifest", "--machine"];
+    run(mesh.command(&run_b).arg(outsider.as_str().unwrap())).fails(2, "serve only the machines");
+    let home = json_of(&mesh, "volume homes b")["homes"][0].clone();
+    Program::start(mesh.command(&run_b).args([home.as_str().unwrap(), "--timeout", "60"])).booted();
+}
+
+#[test]
+fn run_says_what_is_missing_or_too_much() {
+    let mesh = with_hosts(3);
+    let run_kv =
+        |flags: &str| run(mesh.command(&["run", "kv", "--volume", "a"]).args(flags.split(' ')));
+    run_kv("--copies 3").fails(2, "in no group");
+    run_kv("--copies 2 --machine host-0").fails(2, "invalid value");
+    run_kv("--copies 1").fails(2, "needs --disk");
+    run_kv("--copies 3 --machine host-0 --space 1KiB").fails(2, "at least");
+    run_kv("--copies 3 --machine host-9").fails(2, "not known here");
+    run(&mut mesh.command(&["volume", "copies", "a"])).fails(2, "no manifest");
+}
+
+#[test]
+fn a_limited_key_signs_neither_copies_nor_stores() {
+    let mesh = with_hosts(3);
+    let limited = ["signer", "new", "team.key", "--serial", "1", "--volume-prefix", "team-"];
+    run(&mut mesh.command(&limited)).ok();
+    mesh.local.keys().sign_file(&mesh.scratch("team.key.delegation")).unwrap();
+    sign(&mesh, "--signing-key team.key --volume team-a --copies 3 --space 1GiB")
+        .fails(2, "copies");
+    let store = ["manifest", "store", "--image", BINARY, "--security-version", "1"];
+    run(mesh.command(&store).args(["--signing-key", "team.key"])).fails(2, "store's manifest");
+    sign(&mesh, "--signing-key team.key --volume team-a").ok();
+}
+
+#[test]
+fn a_retired_store_is_believed_by_no_cell_and_by_no_later_manifest() {
+    let mesh = with_hosts(3);
+    kv_on(&mesh, "ledger", 0).put("key", "value");
+    let store = |version| {
+        run(&mut mesh.command(&[
+            "manifest",
+            "store",
+            "--image",
+            BINARY,
+            "--security-version",
+            version,
+        ]))
+    };
+    store("2").ok();
+    mesh.local.hosts()[0].start().unwrap();
+    run(&mut mesh.command(&["order", "program-floor", "tallyguard-store", "2", "--yes"])).ok();
+    store("1").fails(2, "version 2 or later");
+    Program::start(on_host(&mesh, "kv", "ledger", 0).args(["--timeout", "1"]))
+        .refused("unavailable", 3);
+
+    mesh.local.hosts()[1..].iter().for_each(|host| host.start().unwrap());
+    assert_eq!(kv_on(&mesh, "ledger", 0).get("key").unwrap(), "value");
+    await_copies(&mesh, "ledger", 3);
+}
