@@ -37,11 +37,14 @@ fn signing_fills_the_emptiest_group_and_overfills_none() {
     sign(&mesh, "--volume b --volume plain").ok();
     let text = |name| std::fs::read_to_string(mesh.scratch(&format!("manifests/{name}.manifest")));
     assert!(text("b").unwrap().contains("copies") && !text("plain").unwrap().contains("copies"));
-    let outsider = json_of(&mesh, "volume homes a")["homes"][0].clone();
-    let run_b = ["run", "kv", "--manifest", "manifests/b.manifest", "--machine"];
-    run(mesh.command(&run_b).arg(outsider.as_str().unwrap())).fails(2, "serve only the machines");
-    let home = json_of(&mesh, "volume homes b")["homes"][0].clone();
-    Program::start(mesh.command(&run_b).args([home.as_str().unwrap(), "--timeout", "60"])).booted();
+    let run_b_at_home_of = |volume: &str| {
+        let home = json_of(&mesh, &format!("volume homes {volume}"))["homes"][0].clone();
+        let mut command = mesh.command(&["run", "kv", "--manifest", "manifests/b.manifest"]);
+        command.args(["--timeout", "60", "--machine", home.as_str().unwrap()]);
+        command
+    };
+    run(&mut run_b_at_home_of("a")).fails(2, "serve only the machines");
+    Program::start(&mut run_b_at_home_of("b")).booted();
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Asking a cell's nodes, and what their answers prove.
 
 pub mod attendance;
+pub(crate) mod copies_level;
 pub mod gaps;
 pub(crate) mod inquiry;
 pub mod latest;

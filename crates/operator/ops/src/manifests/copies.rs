@@ -2,17 +2,18 @@
 
 use super::new_names::Birthplaces;
 use super::{Hints, Release, check_size};
+use crate::asking::copies_level::check_serves_copies;
 use crate::files::keys::check_may_sign;
 use crate::records::register::{Home, Register, SignedCopies};
 use crate::stores::plan::StorePlan;
-use crate::stores::signing::{GroupChooser, check_serves_copies, store_floors};
+use crate::stores::signing::{GroupChooser, store_floors};
 use crate::{MeshDir, invalid};
 use anyhow::Result;
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::group::{Copies, StoreFloors};
 use tallyguard_protocol::ids::Hash;
-use tallyguard_protocol::manifest::{Manifest, Role, SignedManifest};
+use tallyguard_protocol::manifest::{Manifest, Role, STORE_PROGRAM, SignedManifest};
 
 pub const STORE_ARGS: [&str; 2] = ["enclave", "store"];
 
@@ -35,6 +36,10 @@ pub fn sign_store(
             ));
         }
     }
+    Register::update(&mesh.path, |register| {
+        register.record_release(STORE_PROGRAM, security_version);
+        Ok(())
+    })?;
     // Only its authority counts.
     let origin = cells[0].rules()?.origin();
     let args = STORE_ARGS.map(String::from).into();

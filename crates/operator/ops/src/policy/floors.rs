@@ -20,8 +20,12 @@ use anyhow::{Context, Result};
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::floors::FloorLevels;
+use tallyguard_protocol::manifest::STORE_PROGRAM;
 use tallyguard_protocol::order::{Action, OrderRefused};
 use tallyguard_protocol::status::CellView;
+
+const OLD_STORES: &str = " A store below the floor cannot mend or accept a new owner, so restart \
+    every store with a new manifest first.";
 
 /// Refuses a floor that no signed manifest meets. Otherwise says what it will do, for a question.
 /// Only with the cell's own list of `volumes` does it say anything about them all.
@@ -39,9 +43,14 @@ pub fn describe(
         }
         Action::SignerFloor(serial) => format!(
             "accept what a key with a serial below {serial} has signed. Such programs stop at \
-             once. {}",
-            Stranded::count(&register, cell, volumes, Bar::Signer(serial))?
+             once. {}{}",
+            Stranded::count(&register, cell, volumes, Bar::Signer(serial))?,
+            if mesh.config.hosts.is_empty() { "" } else { OLD_STORES }
         ),
+        Action::ProgramFloor { ref program, version } if program == STORE_PROGRAM => {
+            check_signed(&register, program, version)?;
+            format!("answer a store below security version {version}.{OLD_STORES}")
+        }
         Action::ProgramFloor { ref program, version } => {
             check_signed(&register, program, version)?;
             format!(

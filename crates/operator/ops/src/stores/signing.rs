@@ -2,7 +2,6 @@
 
 use super::hosts::StoreHosts;
 use super::plan::StorePlan;
-use crate::asking::leader::Leader;
 use crate::cell::Cell;
 use crate::records::floor_records;
 use crate::records::register::{Register, SignedCopies};
@@ -10,8 +9,7 @@ use crate::{MeshDir, invalid};
 use anyhow::Result;
 use bytesize::ByteSize;
 use std::collections::BTreeMap;
-use std::time::Duration;
-use tallyguard_protocol::group::{COPIES_FROM_LEVEL, StoreFloors, StoreGroup};
+use tallyguard_protocol::group::{StoreFloors, StoreGroup};
 use tallyguard_protocol::ids::PublicKey;
 use tallyguard_protocol::manifest::STORE_PROGRAM;
 
@@ -206,16 +204,4 @@ pub(crate) fn store_floors(cell: &Cell) -> Result<StoreFloors> {
     let floors = floor_records::owed_by(cell)?;
     let security_version = floors.programs.get(STORE_PROGRAM).copied().unwrap_or(0);
     Ok(StoreFloors { security_version, signer_serial: floors.signer })
-}
-
-/// A node of release 0.6 can read neither a program's manifest with copies nor a store's.
-pub(crate) fn check_serves_copies(cell: &Cell, timeout: Duration) -> Result<()> {
-    match Leader::of(cell.clone(), timeout)?.review()?.view.level {
-        COPIES_FROM_LEVEL.. => Ok(()),
-        level => Err(invalid!(
-            "cell {} is at level {level}, so it may have nodes of release 0.6, which cannot serve \
-             a volume with copies; finish its upgrade first",
-            cell.name
-        )),
-    }
 }

@@ -1,12 +1,12 @@
 //! Drafting and checking the orders that move volumes to another cell, and waiting for them.
 
+use crate::asking::copies_level::check_serves_copies;
 use crate::asking::gaps;
 use crate::asking::leader::{Leader, check_level};
 use crate::asking::status::Placement;
 use crate::cell::Cell;
 use crate::policy::{admission, floors};
 use crate::records::{enrolment, exported};
-use crate::stores::signing::check_serves_copies;
 use crate::volumes::{correct_register, in_batches, inspect_each, registered, restores};
 use crate::waiting::retry;
 use crate::{MeshDir, invalid, unavailable};
