@@ -1,0 +1,9 @@
+//! Stores in a fleet, under made-up owners. The simulator runs them under the real SDK.
+
+mod appends;
+mod chaos;
+mod groups;
+mod mending;
+mod pen;
+mod vacancy;
+mod world;

@@ -1,0 +1,88 @@
+//! When a store calls an epoch vacant.
+
+use crate::world::*;
+use tallyguard_copies::{BEAT_INTERVAL, FromStore, ToStore, Vacancy};
+
+fn watched() -> (World, TestLaunch, TestLaunch) {
+    let mut world = World::new(3, 0);
+    let (mut owner, mut standby) = (world.filled(), world.launch());
+    world.beat(&mut owner);
+    world.redial(&mut standby, &[ToStore::Watch { volume: world.volume, epoch: 0 }]);
+    beat_for(&mut world, &mut owner, 10);
+    (world, owner, standby)
+}
+
+fn beat_for(world: &mut World, owner: &mut TestLaunch, seconds: u32) {
+    for _ in 0..4 * seconds {
+        world.wait(BEAT_INTERVAL);
+        world.beat(owner);
+    }
+}
+
+fn vacancies(world: &World, standby: &TestLaunch) -> Vec<bool> {
+    let is_vacant = |it: &FromStore| matches!(it, FromStore::Vacancy(Vacancy { is_vacant: true, .. }));
+    world.inbox(standby.links[0].unwrap()).iter().map(is_vacant).collect()
+}
+
+#[test]
+fn an_epoch_is_vacant_a_second_after_its_last_beat_and_until_the_next() {
+    let (mut world, mut owner, standby) = watched();
+    world.fleet.stall_disk(0, world.now + 100 * SECOND);
+    world.wait(SECOND);
+    assert_eq!(vacancies(&world, &standby), [false]);
+    assert_eq!(world.last_words(&owner), vec![Some(FromStore::Missed); 3]);
+    world.wait(SECOND / 50);
+    assert_eq!(vacancies(&world, &standby), [false, true]);
+    world.beat(&mut owner);
+    assert_eq!(vacancies(&world, &standby), [false, true, false]);
+    world.tell_all(&owner, ToStore::Leaving { acked: None });
+    assert_eq!(vacancies(&world, &standby), [false, true, false, true]);
+}
+
+#[test]
+fn a_cells_outage_makes_no_epoch_vacant() {
+    let (mut world, mut owner, standby) = watched();
+    world.is_mesh_silent = true;
+    world.wait(60 * SECOND);
+    world.is_mesh_silent = false;
+    beat_for(&mut world, &mut owner, 5);
+    assert_eq!(vacancies(&world, &standby), [false], "an outage has begun a takeover");
+}
+
+#[test]
+fn a_new_epoch_has_its_own_second_and_the_old_owners_beats_do_not_count() {
+    let (mut world, mut old, standby) = watched();
+    let new = world.boot();
+    world.wait(SECOND / 10);
+    let word = |is_vacant| Some(FromStore::Vacancy(Vacancy { epoch: new.epoch.unwrap(), is_vacant }));
+    assert_eq!(world.last_words(&standby)[0], word(false));
+    world.redial(&mut old, &[]);
+    beat_for(&mut world, &mut old, 1);
+    assert_eq!(world.last_words(&standby)[0], word(true));
+}
+
+#[test]
+fn a_volume_that_was_never_claimed_is_vacant() {
+    let mut world = World::new(3, 0);
+    let mut standby = world.launch();
+    world.redial(&mut standby, &[ToStore::Watch { volume: world.volume, epoch: 0 }]);
+    world.wait(SECOND / 10);
+    assert_eq!(vacancies(&world, &standby), [true]);
+}
+
+#[test]
+fn an_idle_volume_costs_the_mesh_few_readings() {
+    let mut world = World::new(3, 0);
+    let owner = world.filled();
+    world.end(owner);
+    let before = world.readings;
+    world.wait(10 * PERIODS.head);
+    assert!((3 * 10..=3 * 14).contains(&(world.readings - before)), "{}", world.readings - before);
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn vacancy_without_the_mesh_is_caught() {
+    let bug = tallyguard_protocol::planted::Bug::VacantWithoutTheMesh;
+    assert!(caught(bug, a_cells_outage_makes_no_epoch_vacant).contains("has begun a takeover"));
+}
