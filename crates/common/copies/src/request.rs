@@ -36,7 +36,7 @@ pub enum ToStore {
         acked: Option<Digest>,
     },
     /// Asks a spare to keep a copy, since a home is silent. Answered with `Keeps`.
-    StandIn,
+    Substitute,
     /// Answered with `Bytes`, in any order. A read waits for no append.
     Read {
         /// The caller's name for this read.

@@ -4,7 +4,7 @@
 //! receipt, is checked if the store may have it, and otherwise fetched.
 
 use super::fetch::{Fetch, FetchTarget};
-use super::files::{Doubt, FileProof, ScanStart};
+use super::files::{Doubt, FileProof, KeptFile, ScanStart};
 use super::log_index::LogIndex;
 use super::{DiskTask, Replica};
 use crate::VolumeOp;
@@ -134,7 +134,7 @@ impl Replica {
         } else if let Some(next) = self.next_mending(&lacks, around, wake) {
             return Some(next);
         }
-        self.next_rehash().map(NextChore::Check)
+        self.next_rehash()
     }
 
     /// What the owner waits for comes first.
@@ -247,19 +247,26 @@ impl Replica {
         self.heads.poll_soon();
     }
 
-    fn next_rehash(&mut self) -> Option<Listed> {
+    fn next_rehash(&mut self) -> Option<NextChore> {
         while self.may_have_chores {
             let doubted = self.files.iter().filter(|it| it.1.doubt.is_some());
             let Some((file, kept)) = doubted.max_by_key(|it| it.1.doubt) else {
                 self.may_have_chores = false;
                 break;
             };
-            let needs = self.files.find(self.heads.digest()?)?;
+            let Some(needs) = self.files.find(self.heads.digest()?) else {
+                // Someone may have put a sound log in place of a damaged one.
+                let is_due =
+                    |it: &(FileName, &KeptFile)| it.1.index.is_some() && it.1.doubt.is_some();
+                let (log, _) = self.files.iter().find(is_due).filter(|_| self.mending.is_stuck)?;
+                return (!self.is_writing(log))
+                    .then_some(NextChore::Scan(log, ScanStart::Beginning));
+            };
             match (needs.get(file), kept.proof) {
                 (Some(listed), _) | (None, FileProof::Matches(listed))
                     if kept.length >= listed.length =>
                 {
-                    return Some(listed);
+                    return Some(NextChore::Check(listed));
                 }
                 // There is no hash to compare it with yet, so it must be checked when there is.
                 _ => self.files.change(file).expect("it was just seen").distrust(),
@@ -271,8 +278,9 @@ impl Replica {
     fn begin(&mut self, next: NextChore, around: &mut Surroundings) {
         self.chore = Some(match next {
             NextChore::Scan(log, start) => {
-                let index = self.files.get(log).and_then(|it| it.index.clone());
-                let index = index.filter(|_| start == ScanStart::EndOfIndex);
+                let kept = self.files.change(log).expect("it was just seen");
+                let index = kept.index.clone().filter(|_| start == ScanStart::EndOfIndex);
+                kept.doubt.take_if(|_| start == ScanStart::Beginning);
                 let index = index.unwrap_or_else(|| Box::new(LogIndex::new(self.id, log)));
                 self.read_for_chore(log, index.length, false, around);
                 VolumeChore::Scan { log, ahead: Box::new(index.scanner.clone()), index }
@@ -336,9 +344,10 @@ impl Replica {
 
     fn scanned(&mut self, log: FileName, index: Box<LogIndex>) {
         let kept = self.files.change(log).expect("a chore's file is not swept");
+        kept.length = kept.length.max(index.length);
         (kept.index, kept.unread) = (Some(index), None);
         if self.heads.is_frozen {
-            self.heads.want(self.manifests.latest());
+            self.heads.distrust(self.manifests.latest());
         }
     }
 

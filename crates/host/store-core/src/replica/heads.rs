@@ -20,7 +20,8 @@ pub(super) struct HeadWatch {
     pub known: Option<KnownHead>,
     /// The last reading was behind what the store held before it asked.
     pub is_frozen: bool,
-    is_checked: bool,
+    /// The last reading was checked against the files that the store has now.
+    pub is_checked: bool,
     open: Option<HeadQuestion>,
     /// The manifest with which to ask next.
     wanted: Option<Arc<CopiedVolume>>,

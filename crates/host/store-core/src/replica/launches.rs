@@ -167,7 +167,7 @@ impl Replica {
                 self.mending.hurry();
             }
             (ToStore::Claimed { epoch }, Some(claim)) if epoch == claim.epoch => {}
-            (ToStore::StandIn, _) => self.stand_in(around)?,
+            (ToStore::Substitute, _) => self.stand_in(around)?,
             (ToStore::Watch { volume, epoch }, _) if volume == self.id => {
                 caller.watch = Some(None);
                 if self.heads.known.is_none_or(|it| it.epoch < epoch) {
@@ -251,9 +251,6 @@ impl Replica {
     }
 
     pub(super) fn answer_boots(&mut self, around: &mut Surroundings, wake: &mut NextWake) {
-        for caller in self.launches.values_mut() {
-            caller.pin.take_if(|pin| wake.is_due(pin.1));
-        }
         let is_ready = |it: &BootQuestion| self.heads.has(it.reading) && self.looks.has(it.look);
         let ready = self
             .launches

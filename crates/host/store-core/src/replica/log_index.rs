@@ -6,6 +6,7 @@ use tallyguard_layout::{
     Damage, FileName, Inventory, Listed, LogScanner, Needs, Scanned, Witness, counter_of,
 };
 use tallyguard_protocol::ids::{Digest, Hash, VolumeId};
+use tallyguard_protocol::record::WINDOW;
 
 /// The recent records of a log. Rot can make wrong ones, but never one whose digest is a head.
 #[derive(Debug, Clone)]
@@ -18,7 +19,8 @@ pub(super) struct LogIndex {
     records: VecDeque<IndexedRecord>,
     /// Of the last record.
     pub sealed: u64,
-    /// The last write that any record calls acked.
+    /// The counters of the last record that could be an owner's, and of the write that it calls acked.
+    plausible: u64,
     pub acked: u64,
     /// What follows the last record cannot be the start of another.
     pub is_broken: bool,
@@ -34,7 +36,16 @@ struct IndexedRecord {
 impl LogIndex {
     pub fn new(volume: VolumeId, log: FileName) -> Self {
         let (scanner, records) = (LogScanner::new(volume, log), VecDeque::new());
-        Self { log, scanner, length: 0, records, sealed: 0, acked: 0, is_broken: false }
+        Self {
+            log,
+            scanner,
+            length: 0,
+            records,
+            sealed: 0,
+            plausible: 0,
+            acked: 0,
+            is_broken: false,
+        }
     }
 
     /// Takes the owner's next bytes, and gives the records that they end. Add those once they are synced.
@@ -66,7 +77,16 @@ impl LogIndex {
 
     pub fn add(&mut self, record: Scanned) {
         let Scanned { digest, acked, log, inventory, .. } = record;
-        (self.sealed, self.acked) = (counter_of(digest), self.acked.max(acked.unwrap_or(0)));
+        // With no key the store cannot check a tag, and one rotten counter would freeze it for ever. But an
+        // owner calls only an earlier record acked, and seals none more than a window past that.
+        let (counter, earlier) =
+            (counter_of(digest), self.sealed.max(self.log.counter.saturating_sub(1)));
+        if acked.is_none_or(|it| it <= earlier)
+            && counter - acked.unwrap_or(self.log.counter) <= WINDOW
+        {
+            (self.plausible, self.acked) = (counter, self.acked.max(acked.unwrap_or(0)));
+        }
+        self.sealed = counter;
         self.records.push_back(IndexedRecord { digest, end: log.length, inventory });
     }
 
@@ -85,9 +105,9 @@ impl LogIndex {
     }
 
     pub fn testify(&self, witness: &mut Witness) {
-        if let Some(start) = self.scanner.start() {
+        if let Some(start) = self.scanner.start().filter(|it| counter_of(*it) < self.log.counter) {
             witness.note_file(self.log, start);
-            witness.note_write(self.sealed, self.acked);
         }
+        witness.note_write(self.plausible, self.acked);
     }
 }

@@ -9,7 +9,7 @@ use crate::{LinkNumber, ShelvedFile, VolumeOp};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallyguard_copies::{FromStore, Shortfall};
-use tallyguard_layout::{FileName, counter_of};
+use tallyguard_layout::{FileKind, FileName, counter_of};
 use tallyguard_protocol::ids::Digest;
 
 /// How long a tool's answer waits for the disk, or for a copy that may be only moments behind.
@@ -19,6 +19,8 @@ const COUNT_PATIENCE: Duration = Duration::from_secs(1);
 pub(super) struct DirectoryLooks {
     /// While a look is outstanding, the files that it must find, with their lengths.
     expected: Option<Vec<(FileName, u64)>>,
+    /// So it may find a file that the store has since forgotten.
+    pub has_met_a_removal: bool,
     is_wanted: bool,
     begun: u64,
     ended: u64,
@@ -73,18 +75,34 @@ impl Replica {
         if self.looks.is_wanted && self.looks.expected.is_none() {
             let synced = self.files.iter().filter(|it| it.1.length > 0);
             self.looks.begin(synced.map(|(file, kept)| (file, kept.length)).collect());
+            self.looks.has_met_a_removal = self.is_removing;
             self.submit(DiskTask::Look, VolumeOp::Look, around);
         }
     }
 
-    /// False if a file that the store still counts on is gone, or has shrunk.
+    /// False if a file that the store still counts on is gone or has shrunk, or if another has appeared.
     pub(super) fn looked(&mut self, found: Vec<ShelvedFile>) -> bool {
-        let found = BTreeMap::from_iter(found.into_iter().map(|it| (it.file, it)));
-        self.files.doubt(|file| found.get(&file).is_some_and(|it| it.is_touched), Doubt::Suspected);
-        self.looks.end().into_iter().all(|(file, length)| {
-            let has = |length| found.get(&file).is_some_and(|it| it.length >= length);
-            self.files.get(file).is_none_or(|kept| has(length.min(kept.length)))
-        })
+        for touched in found.iter().filter(|it| it.is_touched) {
+            self.suspect(touched.file);
+        }
+        let found = BTreeMap::from_iter(found.into_iter().map(|it| (it.file, it.length)));
+        let is_known = |&file: &FileName| {
+            self.files.get(file).is_some()
+                || self.is_writing(file)
+                || self.chore_file() == Some(file)
+        };
+        let has_no_other = self.looks.has_met_a_removal || found.keys().all(is_known);
+        has_no_other
+            && self.looks.end().into_iter().all(|(file, length)| {
+                let (Some(kept), found) = (self.files.get(file), found.get(&file)) else {
+                    return true;
+                };
+                // Only a log grows.
+                found.is_some_and(|&found| match file.kind {
+                    FileKind::Log => found >= length,
+                    _ => found == length || found == kept.length || self.chore_file() == Some(file),
+                })
+            })
     }
 
     pub fn count(&mut self, link: LinkNumber, head: Digest, now: Duration) {

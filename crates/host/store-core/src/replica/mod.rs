@@ -244,7 +244,7 @@ impl Replica {
         if let Some(head) = self.heads.digest().filter(|_| self.is_whole) {
             self.whole_at = Some((counter_of(head), around.now));
         }
-        self.sweep(around);
+        self.sweep(around, wake);
         self.do_chores(around, wake);
         self.answer_boots(around, wake);
         self.tell_standbys(around, wake);
@@ -338,7 +338,6 @@ impl Replica {
             (DiskTask::Open, _) => self.fail(around),
             _ if !self.is_open() => {}
             (DiskTask::Look, Ok(ShelfReply::Files(files))) => {
-                self.may_have_chores |= files.iter().any(|it| it.is_touched);
                 if !self.looked(files) {
                     self.fail(around);
                 }
@@ -391,7 +390,16 @@ impl Replica {
                 Some(Shortfall::Unusable)
             }
             ReplicaStage::Open if !self.is_holder() => Some(Shortfall::Spare),
-            ReplicaStage::Open if self.heads.is_frozen => Some(Shortfall::Frozen),
+            ReplicaStage::Open if !self.heads.is_checked => Some(Shortfall::Mending),
+            ReplicaStage::Open if self.heads.is_frozen => {
+                // Until then the evidence may be rot, which a peer's copy of the log would replace.
+                let has_head = self.heads.digest().and_then(|it| self.files.find(it)).is_some();
+                Some(if has_head || self.mending.is_stuck {
+                    Shortfall::Frozen
+                } else {
+                    Shortfall::Mending
+                })
+            }
             ReplicaStage::Open => None,
             _ => Some(Shortfall::Mending),
         }

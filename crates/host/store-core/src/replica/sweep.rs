@@ -38,7 +38,10 @@ impl Replica {
         self.verified.as_ref().is_some_and(|(needs, epoch)| needs.is_dead(file, *epoch))
     }
 
-    pub(super) fn sweep(&mut self, around: &mut Surroundings) {
+    pub(super) fn sweep(&mut self, around: &mut Surroundings, wake: &mut NextWake) {
+        for caller in self.launches.values_mut() {
+            caller.pin.take_if(|pin| wake.is_due(pin.1));
+        }
         if self.is_removing {
             return;
         }
@@ -72,7 +75,7 @@ impl Replica {
             }
         }
         if !slots.is_empty() {
-            self.is_removing = true;
+            (self.is_removing, self.looks.has_met_a_removal) = (true, true);
             self.submit(DiskTask::Remove, VolumeOp::Remove(slots), around);
         }
     }

@@ -35,7 +35,8 @@ fn a_receipt_waits_for_every_file_that_its_record_lists() {
     let mut owner = world.boot();
     let (checkpoint, record) = (owner.pen().checkpoint(1000), owner.pen().record(1));
     assert!(!world.try_to_commit(&mut owner, record, 3 * SECOND));
-    let (digest, appends) = (owner.pen().digest, Vec::from_iter(checkpoint.into_iter().map(ToStore::Append)));
+    let (digest, appends) =
+        (owner.pen().digest, Vec::from_iter(checkpoint.into_iter().map(ToStore::Append)));
     assert!(world.gather(&mut owner, &appends, digest, SECOND));
 }
 
@@ -88,7 +89,8 @@ fn files_that_an_unacked_record_replaces_are_kept() {
     let mut world = World::new(3, 0);
     let mut owner = world.filled();
     let pieces = [owner.pen().checkpoint(500), owner.pen().record(1)].concat();
-    let (digest, appends) = (owner.pen().digest, Vec::from_iter(pieces.into_iter().map(ToStore::Append)));
+    let (digest, appends) =
+        (owner.pen().digest, Vec::from_iter(pieces.into_iter().map(ToStore::Append)));
     assert!(world.gather(&mut owner, &appends, digest, SECOND));
     world.wait(200 * SECOND);
     let files = world.files(0).len();
@@ -118,7 +120,10 @@ fn a_boot_can_read_a_state_that_a_busy_owner_has_since_replaced() {
     assert!(!world.files(0).contains(&log.file));
     world.tell_all(&boot, ToStore::Ask { head });
     world.wait(SECOND);
-    assert_eq!(world.last_words(&boot)[0], Some(FromStore::Lacks { digest: head, why: Shortfall::Passed }));
+    assert_eq!(
+        world.last_words(&boot)[0],
+        Some(FromStore::Lacks { digest: head, why: Shortfall::Passed })
+    );
 }
 
 fn stays_frozen(restarts: bool, lost_to: fn(Record) -> VolumeState) {
@@ -134,7 +139,9 @@ fn stays_frozen(restarts: bool, lost_to: fn(Record) -> VolumeState) {
         world.kill(store);
         world.start(store);
     }
-    let Err(refused) = world.try_to_boot(10 * SECOND) else { panic!("a lost write went unnoticed") };
+    let Err(refused) = world.try_to_boot(10 * SECOND) else {
+        panic!("a lost write went unnoticed")
+    };
     let frozen = FromStore::Lacks { digest: world.head(), why: Shortfall::Frozen };
     assert_eq!(world.last_words(&refused), vec![Some(frozen); 3]);
 
@@ -167,7 +174,10 @@ fn a_destroyed_volume_frees_its_files_and_its_room() {
     world.end(owner);
     world.wait(100 * SECOND);
     let census = world.fleet.core(0).unwrap().census();
-    assert_eq!((world.fleet.shelf(0).bytes(), census), (0, tallyguard_store_core::StoreCensus { capacity: census.capacity, ..Default::default() }));
+    assert_eq!(
+        (world.fleet.shelf(0).bytes(), census),
+        (0, tallyguard_store_core::StoreCensus { capacity: census.capacity, ..Default::default() })
+    );
     let link = world.connect(0, other).unwrap();
     assert!(world.is_open(link));
 }
@@ -179,7 +189,8 @@ fn a_volume_cannot_pass_its_quota_but_can_replace_its_files_for_ever() {
     owner.pen().piece_length = MAX_PIECE;
     (0..3).for_each(|store| _ = world.sabotage(store));
     for _ in 0..4 {
-        let pieces = [owner.pen().segment(SPACE as usize / 2, true), owner.pen().record(1)].concat();
+        let pieces =
+            [owner.pen().segment(SPACE as usize / 2, true), owner.pen().record(1)].concat();
         world.commit(&mut owner, pieces);
     }
     for piece in owner.pen().segment(SPACE as usize * 3 / 4, false) {
@@ -204,7 +215,9 @@ fn only_the_volumes_own_launches_and_stores_may_read_it() {
         let (machine, launch) = (world.bed.machine(number).key.public(), owner.peer.launch);
         LinkPeer::Store(tallyguard_protocol::store_link::StorePeer { machine, launch })
     };
-    let program = |world: &World, name, machine| LinkPeer::Program(world.manifest(name, machine, SPACE).into());
+    let program = |world: &World, name, machine| {
+        LinkPeer::Program(world.manifest(name, machine, SPACE).into())
+    };
     for (peer, expected) in [
         (program(&world, "volume", 1), answer(b"TGUA")),
         (store(&world, 1), answer(b"TGUA")),
@@ -225,11 +238,31 @@ fn only_the_volumes_own_launches_and_stores_may_read_it() {
 fn planted_bugs_are_caught() {
     use tallyguard_protocol::planted::Bug::*;
     for (bug, test, expected) in [
-        (ReceiptBeforeTheSync, each_store_keeps_exactly_what_the_head_needs as fn(), "a false receipt"),
-        (ReceiptIgnoresTheInventory, a_receipt_waits_for_every_file_that_its_record_lists, "a false receipt"),
-        (StoreTakesAnyLaunchsAppends, a_launch_that_the_mesh_does_not_name_writes_nothing, "a clone has written"),
-        (StoreDeletesUnderItsOwnTip, files_that_an_unacked_record_replaces_are_kept, "has spoiled the head"),
-        (StoreNeverFreezes, stores_freeze_once_the_mesh_has_lost_writes, "a lost write went unnoticed"),
+        (
+            ReceiptBeforeTheSync,
+            each_store_keeps_exactly_what_the_head_needs as fn(),
+            "a false receipt",
+        ),
+        (
+            ReceiptIgnoresTheInventory,
+            a_receipt_waits_for_every_file_that_its_record_lists,
+            "a false receipt",
+        ),
+        (
+            StoreTakesAnyLaunchsAppends,
+            a_launch_that_the_mesh_does_not_name_writes_nothing,
+            "a clone has written",
+        ),
+        (
+            StoreDeletesUnderItsOwnTip,
+            files_that_an_unacked_record_replaces_are_kept,
+            "has spoiled the head",
+        ),
+        (
+            StoreNeverFreezes,
+            stores_freeze_once_the_mesh_has_lost_writes,
+            "a lost write went unnoticed",
+        ),
     ] {
         let message = caught(bug, test);
         assert!(message.contains(expected), "{bug:?}: {message}");

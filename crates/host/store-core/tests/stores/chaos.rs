@@ -58,7 +58,11 @@ impl ChaosRun {
             0 => world.sabotage(store).wipe(),
             1 => world.sabotage(store).restore(&self.snapshots[store]),
             2 if !files.is_empty() => {
-                world.sabotage(store).flip(volume, files[random.random_range(0..files.len())], random.random());
+                world.sabotage(store).flip(
+                    volume,
+                    files[random.random_range(0..files.len())],
+                    random.random(),
+                );
             }
             3 => world.fleet.set_lying(store, random.random()),
             _ => world.fleet.shelf(store).set_full(random.random_bool(0.3)),
@@ -71,8 +75,12 @@ impl ChaosRun {
         match random.random_range(0..40) {
             0 => world.kill(store),
             1..=4 => world.start(store),
-            5 => world.fleet.stall_disk(store, world.now + random.random_range(0..3000) * MILLISECOND),
-            6 | 7 => world.fleet.set_cut(world.now, store, (store + other) % 3, random.random_bool(0.3)),
+            5 => world
+                .fleet
+                .stall_disk(store, world.now + random.random_range(0..3000) * MILLISECOND),
+            6 | 7 => {
+                world.fleet.set_cut(world.now, store, (store + other) % 3, random.random_bool(0.3))
+            }
             8 => world.hang_up(&mut self.owner, store),
             9 => {
                 world.hang_up(&mut self.owner, store);
@@ -86,7 +94,10 @@ impl ChaosRun {
             16 => {
                 if let Some(old) = self.fenced.last_mut() {
                     world.redial(old, &[]);
-                    old.pen().record(50).into_iter().for_each(|it| world.tell_all(old, ToStore::Append(it)));
+                    old.pen()
+                        .record(50)
+                        .into_iter()
+                        .for_each(|it| world.tell_all(old, ToStore::Append(it)));
                 }
             }
             17..=19 => world.beat(&mut self.owner),
@@ -115,7 +126,10 @@ impl ChaosRun {
         for store in 0..3 {
             assert!(world.has_head(store), "store {store} has not mended");
             let (needs, epoch) = (world.needs(), world.record().epoch);
-            assert!(!world.files(store).iter().any(|it| needs.is_dead(*it, epoch)), "store {store} keeps junk");
+            assert!(
+                !world.files(store).iter().any(|it| needs.is_dead(*it, epoch)),
+                "store {store} keeps junk"
+            );
         }
         world.forgive(self.hostile);
     }
@@ -125,7 +139,8 @@ fn run(seed: u64) {
     let mut world = World::new(3, seed);
     let (owner, random) = (world.boot(), StdRng::seed_from_u64(seed));
     let snapshots = Vec::from_iter((0..3).map(|_| MemoryShelf::default()));
-    let mut run = ChaosRun { world, random, owner, fenced: Vec::new(), waiting: None, hostile: 0, snapshots };
+    let mut run =
+        ChaosRun { world, random, owner, fenced: Vec::new(), waiting: None, hostile: 0, snapshots };
     for _ in 0..3 {
         run.hostile = run.random.random_range(0..3);
         (0..120).for_each(|_| run.step());
@@ -141,6 +156,7 @@ fn no_receipt_is_false_no_head_is_lost_and_every_store_mends() {
     let seeds = std::env::var("TALLYGUARD_STORE_SEEDS").unwrap_or("0..40".into());
     let (first, end) = seeds.split_once("..").unwrap();
     let fails = |&seed: &u64| std::panic::catch_unwind(|| Size::shrink_all(|| run(seed))).is_err();
-    let failed = Vec::from_iter((first.parse().unwrap()..end.parse().unwrap()).filter(fails).take(5));
+    let failed =
+        Vec::from_iter((first.parse().unwrap()..end.parse().unwrap()).filter(fails).take(5));
     assert_eq!(failed, [0; 0], "these seeds fail");
 }

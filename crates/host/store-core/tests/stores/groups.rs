@@ -5,7 +5,9 @@ use tallyguard_copies::{FromStore, Shortfall, ToStore};
 
 /// The home of each zone, and its spare.
 fn places(world: &World, launch: &TestLaunch) -> ([usize; 3], [usize; 3]) {
-    let is_home = |store: usize| launch.peer.volume.homes().contains(&world.bed.machine(store as u64).key.public());
+    let is_home = |store: usize| {
+        launch.peer.volume.homes().contains(&world.bed.machine(store as u64).key.public())
+    };
     let homes = [0, 1, 2].map(|zone| if is_home(zone) { zone } else { zone + 3 });
     (homes, homes.map(|home| (home + 3) % 6))
 }
@@ -19,7 +21,7 @@ fn a_spare_keeps_nothing_until_the_owner_asks_it_to() {
     assert!(spares.iter().all(|it| world.files(*it).is_empty()));
     assert_eq!(world.count(spares[0]), Some(Shortfall::Spare));
     let link = owner.links[spares[0]].unwrap();
-    world.send(spares[0], link, ToStore::StandIn);
+    world.send(spares[0], link, ToStore::Substitute);
     assert_eq!(world.inbox(link).last(), Some(&FromStore::Keeps { is_holder: true }));
     world.kill(homes[0]);
     world.kill(homes[1]);
@@ -61,6 +63,10 @@ fn a_new_groups_stores_copy_the_volume_before_the_claim() {
     let (machine, launch) = (world.bed.machine(0).key.public(), owner.peer.launch);
     let dropped = tallyguard_protocol::store_link::StorePeer { machine, launch };
     let (volume, head) = (world.volume, world.head());
-    let answer = world.call(2, tallyguard_protocol::store_link::LinkPeer::Store(dropped), ToStore::Locate { volume, head });
+    let answer = world.call(
+        2,
+        tallyguard_protocol::store_link::LinkPeer::Store(dropped),
+        ToStore::Locate { volume, head },
+    );
     assert_eq!(answer, FromStore::Located { volume, head, log: None });
 }

@@ -25,7 +25,11 @@ fn a_disk_that_is_wiped_or_put_back_under_a_running_store_is_noticed() {
         world.write(&mut owner, 3);
         world.wait(SECOND);
         world.end(owner);
-        if is_wiped { world.sabotage(0).wipe() } else { world.sabotage(0).restore(&old) }
+        if is_wiped {
+            world.sabotage(0).wipe()
+        } else {
+            world.sabotage(0).restore(&old)
+        }
         if is_asked {
             assert!(world.count(0).is_some() || world.has_head(0));
         }
@@ -43,7 +47,10 @@ fn a_store_that_fell_behind_fetches_only_what_it_lacks() {
     world.end(owner);
     world.start(0);
     assert!(world.mends(0, SECOND));
-    assert_eq!(world.fleet.core(0).unwrap().totals().mended_bytes, world.needs().log.unwrap().length - before);
+    assert_eq!(
+        world.fleet.core(0).unwrap().totals().mended_bytes,
+        world.needs().log.unwrap().length - before
+    );
 }
 
 #[test]
@@ -77,7 +84,11 @@ fn any_damaged_byte_is_found_and_mended() {
                 world.kill(0);
                 world.start(0);
             }
-            let patience = if restarts && !listed.file.is_segment() { SECOND } else { PERIODS.rehash + SECOND };
+            let patience = if restarts && !listed.file.is_segment() {
+                SECOND
+            } else {
+                PERIODS.rehash + SECOND
+            };
             assert!(world.mends(0, patience), "{} at {offset}", listed.file);
             assert_eq!(world.count(0), None, "{} at {offset}", listed.file);
         }
@@ -85,10 +96,29 @@ fn any_damaged_byte_is_found_and_mended() {
 }
 
 #[test]
+fn rot_in_a_record_past_the_head_is_not_taken_for_lost_writes() {
+    let mut world = World::new(3, 0);
+    let mut owner = world.filled();
+    let piece = owner.pen().record(1).remove(0);
+    let (volume, file, start) = (world.volume, piece.file, piece.offset);
+    world.tell_all(&owner, ToStore::Append(piece.clone()));
+    world.wait(SECOND);
+    for offset in start..start + piece.bytes.len() as u64 {
+        world.kill(0);
+        world.sabotage(0).flip(volume, file, offset);
+        world.start(0);
+        world.wait(SECOND);
+        assert_eq!(world.count(0), None, "at {offset}");
+        world.sabotage(0).flip(volume, file, offset);
+    }
+}
+
+#[test]
 fn a_restart_rehashes_no_segment_but_a_suspicion_does() {
     let mut world = World::new(3, 0);
     let mut owner = world.filled();
-    let (volume, file) = (world.volume, world.files(0).into_iter().find(|it| it.is_segment()).unwrap());
+    let (volume, file) =
+        (world.volume, world.files(0).into_iter().find(|it| it.is_segment()).unwrap());
     world.kill(0);
     world.sabotage(0).flip(volume, file, 5);
     world.start(0);
@@ -151,7 +181,10 @@ fn stores_say_why_none_of_them_has_the_head() {
     (0..3).for_each(|store| world.start(store));
     let refused = world.try_to_boot(2 * SECOND).err().unwrap();
     let lacks = |why| Some(FromStore::Lacks { digest: world.head(), why });
-    assert_eq!(world.last_words(&refused), [Shortfall::Nothing, Shortfall::Behind, Shortfall::Damaged].map(lacks));
+    assert_eq!(
+        world.last_words(&refused),
+        [Shortfall::Nothing, Shortfall::Behind, Shortfall::Damaged].map(lacks)
+    );
     assert_eq!(world.fleet.core(0).unwrap().census().short_of_copies, 1);
 }
 

@@ -28,7 +28,19 @@ impl Pen {
     pub fn new(volume: VolumeId, group: GroupId, epoch: u64, head: Digest, needs: &Needs) -> Self {
         let (counter, digest, files) = (epoch, head, needs.files().collect());
         let (acked, log, has_new_list, serial) = Default::default();
-        Self { volume, group, epoch, counter, digest, acked, log, files, has_new_list, serial, piece_length: 400 }
+        Self {
+            volume,
+            group,
+            epoch,
+            counter,
+            digest,
+            acked,
+            log,
+            files,
+            has_new_list,
+            serial,
+            piece_length: 400,
+        }
     }
 
     fn last_acked(&self) -> u64 {
@@ -52,19 +64,25 @@ impl Pen {
         let (file, start, mut bytes) = match self.log {
             Some(log) => (log.file, log.length, Vec::new()),
             None => {
-                let header = [&block::preamble(&[1; 32])[..], &block::framing(32), &self.digest.0, &TAG];
+                let header =
+                    [&block::preamble(&[1; 32])[..], &block::framing(32), &self.digest.0, &TAG];
                 (FileName { counter: self.counter, kind: FileKind::Log }, 0, header.concat())
             }
         };
         self.files.sort_by_key(|it| it.file);
-        let list = || Inventory { files: self.files.clone(), mark: self.last_acked(), group: Some(self.group) };
+        let list = || Inventory {
+            files: self.files.clone(),
+            mark: self.last_acked(),
+            group: Some(self.group),
+        };
         let inventory = (self.has_new_list || start == 0).then(list);
         let clear = Clear { counter: self.counter, acked: self.acked.map(counter_of), inventory };
         let (fixed, inventory) = clear.encode();
         let body = [&fixed[..], &inventory, &vec![self.counter as u8; length]].concat();
         bytes.extend([&block::framing(body.len())[..], &body, &TAG].concat());
         self.digest = LogChain::new(self.volume, file).extend(self.digest, self.counter, &bytes);
-        self.log = Some(Listed { file, length: start + bytes.len() as u64, hash: Hash(self.digest.0) });
+        self.log =
+            Some(Listed { file, length: start + bytes.len() as u64, hash: Hash(self.digest.0) });
         self.has_new_list = false;
         self.cut(file, start, bytes, Completes::State(self.digest))
     }

@@ -20,7 +20,8 @@ fn beat_for(world: &mut World, owner: &mut TestLaunch, seconds: u32) {
 }
 
 fn vacancies(world: &World, standby: &TestLaunch) -> Vec<bool> {
-    let is_vacant = |it: &FromStore| matches!(it, FromStore::Vacancy(Vacancy { is_vacant: true, .. }));
+    let is_vacant =
+        |it: &FromStore| matches!(it, FromStore::Vacancy(Vacancy { is_vacant: true, .. }));
     world.inbox(standby.links[0].unwrap()).iter().map(is_vacant).collect()
 }
 
@@ -54,7 +55,8 @@ fn a_new_epoch_has_its_own_second_and_the_old_owners_beats_do_not_count() {
     let (mut world, mut old, standby) = watched();
     let new = world.boot();
     world.wait(SECOND / 10);
-    let word = |is_vacant| Some(FromStore::Vacancy(Vacancy { epoch: new.epoch.unwrap(), is_vacant }));
+    let word =
+        |is_vacant| Some(FromStore::Vacancy(Vacancy { epoch: new.epoch.unwrap(), is_vacant }));
     assert_eq!(world.last_words(&standby)[0], word(false));
     world.redial(&mut old, &[]);
     beat_for(&mut world, &mut old, 1);

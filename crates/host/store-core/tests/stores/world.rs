@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 use tallyguard_copies::{Completes, FilePiece, FromStore, Shortfall, ToStore};
 use tallyguard_layout::{FileName, Needs};
-use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::copied_volume::CopiedVolume;
+use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::head_reader::{HeadReading, ReadHead};
 use tallyguard_protocol::ids::{Digest, VolumeId};
 use tallyguard_protocol::record::{Command, Record, Sender, VolumeState};
@@ -75,11 +75,15 @@ impl World {
     pub fn with_capacity(stores: usize, seed: u64, capacity: u64) -> Self {
         let bed = Testbed::new(1);
         let cell = bed.paper_cell().charter;
-        let delays = FleetDelays { sync: MILLISECOND, disk_jitter: 3 * MILLISECOND, network: MILLISECOND };
+        let delays =
+            FleetDelays { sync: MILLISECOND, disk_jitter: 3 * MILLISECOND, network: MILLISECOND };
         let (mut fleet, origin) = (StoreFleet::new(delays, seed), cell.body.rules.origin());
         for store in 0..stores as u64 {
             let (machine, authority) = (bed.machine(store).key.public(), origin.authority.clone());
-            fleet.add(Duration::ZERO, CoreSettings { machine, authority, capacity, seed, periods: PERIODS });
+            fleet.add(
+                Duration::ZERO,
+                CoreSettings { machine, authority, capacity, seed, periods: PERIODS },
+            );
         }
         Self {
             volume: VolumeId::new(origin.lineage(), "volume"),
@@ -157,8 +161,12 @@ impl World {
                         && !self.sabotaged.contains(&store)
                     {
                         let verdict = self.fleet.shelf(store).verify(self.volume, digest);
-                        let is_passed = tallyguard_layout::counter_of(digest) < tallyguard_layout::counter_of(self.head());
-                        assert!(verdict.is_ok() || is_passed, "a false receipt from {store}: {verdict:?}");
+                        let is_passed = tallyguard_layout::counter_of(digest)
+                            < tallyguard_layout::counter_of(self.head());
+                        assert!(
+                            verdict.is_ok() || is_passed,
+                            "a false receipt from {store}: {verdict:?}"
+                        );
                         self.vouched.entry(digest).or_default().insert(store);
                     }
                     self.inboxes.entry(link).or_default().push(message);
@@ -174,7 +182,11 @@ impl World {
                 _ => ReadHead::Unborn,
             };
             self.readings += 1;
-            self.answers.push_back((self.now + 5 * MILLISECOND, store, HeadReading { volume: self.volume, ticket, head }));
+            self.answers.push_back((
+                self.now + 5 * MILLISECOND,
+                store,
+                HeadReading { volume: self.volume, ticket, head },
+            ));
         }
     }
 
@@ -211,17 +223,26 @@ impl World {
     }
 
     pub fn manifest(&self, volume: &str, machine: u64, space: u64) -> ProgramPeer {
-        let (origin, group) = (self.cell.body.rules.origin(), self.bed.group(self.group.1, &self.group.0));
+        let (origin, group) =
+            (self.cell.body.rules.origin(), self.bed.group(self.group.1, &self.group.0));
         let manifest = Testbed::program_manifest(origin, self.cell.reference(), volume);
         let credentials = self.bed.launch(machine, Testbed::with_copies(manifest, group, space));
-        let (identity, volume) = (credentials.identity(), CopiedVolume::of_launch(&credentials).unwrap());
+        let (identity, volume) =
+            (credentials.identity(), CopiedVolume::of_launch(&credentials).unwrap());
         let zone = tallyguard_protocol::group::ZoneIndex::ALL[machine as usize % 3];
-        ProgramPeer { machine: identity.machine, zone, launch: identity.key.owner_id(), security_version: 0, volume }
+        ProgramPeer {
+            machine: identity.machine,
+            zone,
+            launch: identity.key.owner_id(),
+            security_version: 0,
+            volume,
+        }
     }
 
     pub fn launch(&mut self) -> TestLaunch {
         let peer = self.manifest("volume", self.group.0[0], SPACE);
-        let cut_from = (0..self.stores).filter(|it| !self.group.0.contains(&(*it as u64))).collect();
+        let cut_from =
+            (0..self.stores).filter(|it| !self.group.0.contains(&(*it as u64))).collect();
         TestLaunch { peer, links: vec![None; self.stores], epoch: None, pen: None, cut_from }
     }
 
@@ -251,7 +272,11 @@ impl World {
     }
 
     pub fn count(&mut self, store: usize) -> Option<Shortfall> {
-        match self.call(store, LinkPeer::Visitor, ToStore::Count { volume: self.volume, head: self.head() }) {
+        match self.call(
+            store,
+            LinkPeer::Visitor,
+            ToStore::Count { volume: self.volume, head: self.head() },
+        ) {
             FromStore::Counted { lacks, .. } => lacks,
             other => panic!("{other:?}"),
         }
@@ -261,9 +286,12 @@ impl World {
     pub fn redial(&mut self, launch: &mut TestLaunch, first: &[ToStore]) {
         for store in (0..self.stores).filter(|it| !launch.cut_from.contains(it)) {
             if launch.links[store].is_none_or(|link| !self.is_open(link)) {
-                launch.links[store] = self.connect(store, LinkPeer::Program(launch.peer.clone().into()));
+                launch.links[store] =
+                    self.connect(store, LinkPeer::Program(launch.peer.clone().into()));
                 let claimed = launch.epoch.map(|epoch| ToStore::Claimed { epoch });
-                for (link, message) in launch.links[store].into_iter().cycle().zip(claimed.iter().chain(first)) {
+                for (link, message) in
+                    launch.links[store].into_iter().cycle().zip(claimed.iter().chain(first))
+                {
                     self.send(store, link, message.clone());
                 }
             }
@@ -283,18 +311,27 @@ impl World {
     }
 
     pub fn receipts(&self, launch: &TestLaunch, wanted: Digest) -> BTreeSet<usize> {
-        let is_it = |it: &FromStore| matches!(it, FromStore::Receipt { digest, .. } if *digest == wanted);
+        let is_it =
+            |it: &FromStore| matches!(it, FromStore::Receipt { digest, .. } if *digest == wanted);
         let has_it = |link| self.is_open(link) && self.inbox(link).iter().rev().any(is_it);
         (0..self.stores).filter(|store| launch.links[*store].is_some_and(has_it)).collect()
     }
 
     /// Sends `messages` on every link, and again on new ones, until two zones have given the receipt.
-    pub fn gather(&mut self, launch: &mut TestLaunch, messages: &[ToStore], digest: Digest, patience: Duration) -> bool {
+    pub fn gather(
+        &mut self,
+        launch: &mut TestLaunch,
+        messages: &[ToStore],
+        digest: Digest,
+        patience: Duration,
+    ) -> bool {
         messages.iter().for_each(|message| self.tell_all(launch, message.clone()));
         let end = self.now + patience;
         while self.now < end {
             self.redial(launch, messages);
-            let zones = |it: &Self| BTreeSet::from_iter(it.receipts(launch, digest).iter().map(|it| it % 3));
+            let zones = |it: &Self| {
+                BTreeSet::from_iter(it.receipts(launch, digest).iter().map(|it| it % 3))
+            };
             if self.run_until(SECOND / 10, |it| zones(it).len() >= 2) {
                 return true;
             }
@@ -321,7 +358,8 @@ impl World {
     }
 
     pub fn boot(&mut self) -> TestLaunch {
-        self.try_to_boot(10 * SECOND).unwrap_or_else(|launch| panic!("no boot: {:?}", self.last_words(&launch)))
+        self.try_to_boot(10 * SECOND)
+            .unwrap_or_else(|launch| panic!("no boot: {:?}", self.last_words(&launch)))
     }
 
     pub fn last_words(&self, launch: &TestLaunch) -> Vec<Option<FromStore>> {
@@ -329,12 +367,27 @@ impl World {
     }
 
     /// Sends pieces that end in a record, and advances to it.
-    pub fn try_to_commit(&mut self, launch: &mut TestLaunch, pieces: Vec<FilePiece>, patience: Duration) -> bool {
-        let state = |it: &FilePiece| if let Completes::State(digest) = it.completes { Some(digest) } else { None };
+    pub fn try_to_commit(
+        &mut self,
+        launch: &mut TestLaunch,
+        pieces: Vec<FilePiece>,
+        patience: Duration,
+    ) -> bool {
+        let state = |it: &FilePiece| {
+            if let Completes::State(digest) = it.completes { Some(digest) } else { None }
+        };
         let digest = pieces.iter().rev().find_map(state).expect("they end a record");
-        let is_kept = self.gather(launch, &Vec::from_iter(pieces.into_iter().map(ToStore::Append)), digest, patience);
+        let is_kept = self.gather(
+            launch,
+            &Vec::from_iter(pieces.into_iter().map(ToStore::Append)),
+            digest,
+            patience,
+        );
         if is_kept {
-            self.command(launch, Command::Advance { counter: tallyguard_layout::counter_of(digest), digest });
+            self.command(
+                launch,
+                Command::Advance { counter: tallyguard_layout::counter_of(digest), digest },
+            );
             launch.pen().acked = Some(digest);
         }
         is_kept
@@ -362,7 +415,12 @@ impl World {
         let mut owner = self.boot();
         self.write(&mut owner, 3);
         let pen = owner.pen();
-        let pieces = [pen.segment(2000, false), pen.segment(900, false), pen.checkpoint(1000), pen.record(10)];
+        let pieces = [
+            pen.segment(2000, false),
+            pen.segment(900, false),
+            pen.checkpoint(1000),
+            pen.record(10),
+        ];
         self.commit(&mut owner, pieces.concat());
         self.write(&mut owner, 5);
         self.beat(&mut owner);
@@ -375,7 +433,8 @@ impl World {
     }
 
     pub fn mends(&mut self, store: usize, patience: Duration) -> bool {
-        let believes = |it: &Self| it.fleet.core(store).is_some_and(|core| core.holds(it.volume, it.head()));
+        let believes =
+            |it: &Self| it.fleet.core(store).is_some_and(|core| core.holds(it.volume, it.head()));
         self.run_until(patience, |it| believes(it) && it.has_head(store))
     }
 }
@@ -384,5 +443,8 @@ impl World {
 #[cfg(debug_assertions)]
 pub fn caught(bug: tallyguard_protocol::planted::Bug, test: fn()) -> String {
     let panic = bug.plant(|| std::panic::catch_unwind(test)).expect_err("the bug was not noticed");
-    panic.downcast_ref::<String>().cloned().unwrap_or_else(|| panic.downcast_ref::<&str>().unwrap().to_string())
+    panic
+        .downcast_ref::<String>()
+        .cloned()
+        .unwrap_or_else(|| panic.downcast_ref::<&str>().unwrap().to_string())
 }

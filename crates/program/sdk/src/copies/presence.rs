@@ -50,7 +50,7 @@ impl OwnerPresence {
         for (store, ticks) in (0..).zip(&mut self.absences) {
             *ticks = if well.contains(store) { 0 } else { ticks.saturating_add(1) };
         }
-        links.tell(self.needed_spares(links), &ToStore::StandIn);
+        links.tell(self.needed_spares(links), &ToStore::Substitute);
     }
 
     /// A zone's spare stands in for its home. If the whole zone is gone, the other zones' spares do.
