@@ -26,12 +26,32 @@ This deleted the lists, their extended attribute, the reading of the table of mo
 | A file with the device and inode numbers | A disk in the old one's slot has both numbers, since every ext4's root is inode 2. Two fresh images on one loop device did. |
 | **Those, the file system's id and the directory's time of birth** | Chosen. Only a clone of the block device, under the same device number, still passes. |
 | Also tie the file to its own inode | Files that are restored into their own directory would need an adoption, though no second log exists. |
-| Have recoveries read the file | Release 0.4's record did, and had [thirteen bugs](marks.md). The numbers do not outlast a reboot. |
 
-The file is not synced, so a resume takes no more syncs than before. A resume in the member's home does not write it, and so needs no more room.
+A resume in the member's home does not write the file, and so needs no more syncs or room than before.
 
 A log of 0.6 has no such file, so a missing one must pass below level 7. The level is taken from the log itself, which the baton vouches for. It does not pass once the launch has left a directory with a log,
 or a supervisor of 0.6 has said that the seat did. Otherwise an upgrade would lose the protection that 0.6's lists gave.
+
+## A recovery reads the home too
+
+At first no recovery read the file, because release 0.4's record of disks had been read by recoveries and had [thirteen bugs](marks.md). That left [Z66](bugs/Z66-a-copy-at-a-running-nodes-path.md): a copy at a running node's
+path passed for its log after a power cut. That record lay beside the directory, and the supervisor inferred from it where the node had written. The `.home` file is the member's own statement, so nothing is inferred.
+
+4. A recovery counts a log outside its member's home as damaged. Its contents are still used, and an adoption makes it whole.
+5. After a change of directory, the node claims the new one only once its checkpoint has replaced whatever was there. It deletes its old log, and acks, only after that.
+
+Rule 5 is needed because a full disk has room for a new `.home` file in place of the copied one, and none for a checkpoint. A power cut between the checkpoint and the claim leaves a true log in doubt, while the old disk still has every acked write.
+
+| Option | Outcome |
+|---|---|
+| Have the node delete the copy first | It cannot on a disk that takes no writes, or if its supervisor is paused. It would also destroy the best log that is left if the old disk were dead. |
+| A lease from the supervisor | It is a timer, and does nothing for a copy that was outdated before the path changed. |
+| Only tell the signers of the copy | The loss would remain the default. |
+| Doubt every copy | It would add a step to copying in a dead machine's log. The plan already asks the signers to vouch for that one. |
+| **Doubt every copy that the plan would take for a seat's own log** | Chosen. A halted or ended log is spared, since nothing can follow it. |
+
+A copy that was made after the power cut has the very files of one that was made before the last write, had that write not happened. So it needs the operator's word, which is the cost of the rule.
+The file is now synced, which adds two syncs to a member's first checkpoint in a directory. A recovery ignores the device's number, which a reboot can change, so a clone of a whole file system still passes.
 
 ## How a node stops acking
 
@@ -50,7 +70,7 @@ A path that leads nowhere counts as leading elsewhere. In 0.6 the node went on a
 
 ## The model
 
-`lab/models/tests/parking/homes.rs` has one member, three directories, three changes of the path, two writes and two copied files. It finds no violation in 327,744 states, and catches nine planted bugs.
+`lab/models/tests/parking/homes.rs` has one member, three directories, three changes of the path, two writes and two copied files. It finds no violation in 508,336 states, and catches eleven planted bugs. A recovery may read any of its directories in any state.
 The simulator has no directories or paths, so it cannot reach these rules.
 
 Rule 2 is not obvious. Without it, a directory that the member has left still calls itself home, and files that are copied back there resume before their own `.home` file arrives.
@@ -77,7 +97,6 @@ Reading the code and trying it on real processes found six faults that are fixed
 
 ## What is left
 
-- [A copy at a running node's data path](bugs/Z66-a-copy-at-a-running-nodes-path.md) is an old disk until the node has replaced it.
 - [A copy of a log of 0.6](bugs/Z67-a-copy-of-a-log-of-0.6-resumes.md) resumes.
 - [Some file systems change a directory's numbers](bugs/Z68-a-home-loses-its-numbers.md), and then a member's own directory must be adopted.
 - A wrong adoption is an old disk. `after_a_wrong_adoption_a_recovery_from_the_old_disks_loses_writes_and_honest_volumes_refuse` asserts the outcome.

@@ -49,6 +49,6 @@ A veto by the node would add little to these. Before the confirmation the tools 
 
 ## What remains
 
-- After a quorum's confirmation the cell cannot go back, so a disk that turns up then is only reported. If its node stays silent, `--accept-damage` passes at its first run ([Z83](bugs/Z83-accept-damage-passes-a-silent-seat-at-once.md)).
+- After a quorum's confirmation the cell cannot go back, so a disk that turns up then is only reported. A silent seat is shown once too ([Z83](bugs/Z83-accept-damage-passes-a-silent-seat-at-once.md)).
 - A disk that is mounted while the last `recover` runs may count as mounted after it.
 - If a majority of the logs look intact and one is replaced by the true disk, no step waits while the node reads that. The plan then rests on equally old disks, which is a stated limit.

@@ -82,12 +82,12 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z74](Z74-a-recovery-takes-a-new-zone-beyond-ascii.md) | A recovery takes a new zone beyond ASCII. | open | |
 | [Z90](Z90-a-standby-opened-records-under-another-header.md) | A standby opened records under another header than the head covers. | fixed | `it_opens_no_record_under_another_header_than_the_head_covers` |
 | [Z91](Z91-inventories-use-up-the-room-for-deletions.md) | Inventories use up the room for deletions sooner. | open | |
-| [Z66](Z66-a-copy-at-a-running-nodes-path.md) | A copy at a running node's data path is an old disk. | documented limit | `limit_a_recovery_takes_the_copy_that_a_running_node_was_given_for_its_log` |
+| [Z66](Z66-a-copy-at-a-running-nodes-path.md) | A copy at a running node's data path is an old disk. | fixed | `a_recovery_does_not_take_the_copy_that_a_running_node_was_given_for_its_log` |
 | [Z67](Z67-a-copy-of-a-log-of-0.6-resumes.md) | A copy of a log of 0.6 resumes. | documented limit | `limit_a_copy_of_a_log_of_0_6_resumes_and_a_recovery_from_the_original_loses_writes` |
 | [Z80](Z80-a-late-disk-with-a-successors-logs-stopped-nothing.md) | A late disk that held only a successor's logs stopped no plan. | fixed | `a_late_disk_with_only_a_better_successors_logs_stops_the_plan_that_would_drop_it` |
 | [Z81](Z81-a-founder-that-could-not-follow-counted-as-heard.md) | A founder that could not follow its path counted as heard. | fixed | `so_it_does_for_a_founder_that_cannot_follow_its_path_to_the_true_disk` |
 | [Z82](Z82-a-plan-on-damage-hurried-past-a-reading-node.md) | A plan that rested on damage went on while a node read the true disk. | fixed | `a_plan_that_rests_on_damage_waits_for_a_silent_seat_though_that_gave_it_an_intact_log` |
-| [Z83](Z83-accept-damage-passes-a-silent-seat-at-once.md) | After the confirmation, `--accept-damage` passes a silent seat at its first run. | open | |
+| [Z83](Z83-accept-damage-passes-a-silent-seat-at-once.md) | After the confirmation, `--accept-damage` passes a silent seat at its first run. | fixed | `after_the_confirmation_accepted_damage_passes_only_a_silence_that_has_been_shown` |
 | [Z84](Z84-late-disks-hid-a-confirmed-successors-logs.md) | Late disks hid a confirmed successor's logs, and nothing said so. | fixed | `a_confirmed_successor_whose_logs_late_disks_have_hidden_leaves_a_way_on` |
 | [Z85](Z85-recover-outran-a-mount.md) | `recover` outran a mount that came just before it. | fixed | `so_does_one_that_is_mounted_just_before_the_command` |
 | [Z20](Z20-devs-hint-raised-an-alarm.md) | The command that `dev` suggested raised an alarm after the README's. | fixed | `the_command_that_dev_suggests_works_after_the_readmes` |

@@ -1,6 +1,6 @@
 # A copy at a running node's data path is an old disk
 
-Status: [a documented limit](../../docs/understand/limits.md#a-running-node-is-given-a-copy-of-its-disk)
+Status: fixed
 
 Found by: a second reader of [one home for each member](../one-home.md)
 
@@ -8,6 +8,10 @@ Found by: a second reader of [one home for each member](../one-home.md)
 
 **Cause.** The copy is a whole log that looks sound, and it stays until the node has written its own checkpoint there.
 
-**Why it is not fixed.** A node that deleted the copy first could not do so on a disk that takes no writes, and would destroy the best log that is left if the old disk were dead. A recovery that doubted each log with a foreign `.home` file would doubt every log that was copied from a dead machine. A lease from the supervisor would close only the second way, and would let a paused supervisor stop its node. The manual now asks for an empty directory, which is safe in both ways.
+**Fix.** A recovery takes a log for whole only in its member's home, and a node makes a new directory its home only once its own checkpoint has replaced the copy.
+[The options](../one-home.md#a-recovery-reads-the-home-too) are with the design.
 
-**Tests.** `limit_a_recovery_takes_the_copy_that_a_running_node_was_given_for_its_log` and `an_empty_directory_makes_no_plan_and_the_disk_before_it_loses_nothing`, in `crates/cli/tests/cluster/parking/unfinished_changes.rs`. Neither pauses a supervisor.
+**Tests.** `a_recovery_does_not_take_the_copy_that_a_running_node_was_given_for_its_log` and the four after it, in `crates/cli/tests/cluster/parking/unfinished_changes.rs`.
+The model catches the planted bugs `RecoveryTakesAnyCopy` and `ClaimsBeforeItsCheckpoint`.
+
+**What remains.** A clone of a whole file system has the original's numbers, and a log of release 0.6 has none ([Z67](Z67-a-copy-of-a-log-of-0.6-resumes.md)). Either is an old disk.

@@ -8,6 +8,23 @@ Found by: a second reader of [one home for each member](../one-home.md)
 
 **Cause.** Release 0.6 stored nothing that tells its directory from a copy.
 
-**Why it is not fixed.** Refusing every such log would close each cell that is upgraded while a majority is parked. The upgrade steps say to copy no parked node's disk until every node has restarted.
+**Why no rule can end it.** The new release acts at two moments, the resume and the recovery. At each, a case that it must serve looks just like the one that loses a write.
+Take a cell of three that release 0.6 has parked, and let the operator copy all three disks.
+
+1. *The resume.* In one story the new nodes start on the originals, and in the other on the copies. The files have the same names and bytes. The batons are the same too, since 0.6 put in them only the member, its hop and the hashes of its log.
+   Nothing leads from a copy to its original, which may be unplugged. The first story is an ordinary upgrade, in which a parked majority must resume with no command. So the nodes resume in the second too, and ack a write that only the copies have.
+2. *The recovery.* The power fails, and the originals are read. No process of the new release has ever seen them. They are byte for byte the disks of a third story, in which the power failed while the cell was parked and nobody copied anything.
+   What 0.6 stored must open whole, so that story must be recovered, and then the second loses its write.
+
+The second step is exactly the limit [that every disk is equally old](../../docs/understand/limits.md#every-disk-is-equally-old). One log that the new release has written, with a later mark, already exposes the others.
+The same steps lose the write under 0.6 alone, so the upgrade takes nothing away. It only cannot protect a member before it has written that member's `.home` file.
+
+| Way out | Why not |
+|---|---|
+| Refuse each log of 0.6 until it is adopted | A majority that is parked for its upgrade stays closed until someone runs a command on each machine. That word would be needed where nothing was copied, so every upgrade script would give it. |
+| Count each log of 0.6 as damaged in a recovery | Every recovery from 0.6's disks would need `--accept-damage`, which then warns of nothing. |
+| Ack only once every other voter has a later mark of the resumed member | The marks go to the other copies, and not to the originals. It would also stop an upgrade beside one lost voter. |
+| Compare the files' times of birth with their times of change | It is a guess. A plain `cp` makes them look new, and a restore in place makes true files look copied. |
+| Ask the keeper, which still runs | It is a process of 0.6, and has no message that names a directory. |
 
 **Tests.** `limit_a_copy_of_a_log_of_0_6_resumes_and_a_recovery_from_the_original_loses_writes` and `a_copy_that_is_made_after_the_upgrade_must_be_adopted_and_loses_nothing`, in `crates/cli/tests/cluster/upgrade/homes.rs`.

@@ -18,6 +18,7 @@ use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::SeatId;
 use tallyguard_protocol::order::Action;
 use tallyguard_recovery_rules::{CellDirectory, Installed, PlanOptions, Proposal};
+use tallyguard_supervisor::adoption::CopiedLogs;
 use tallyguard_supervisor::node::{NodeJob, NodeProcess};
 use tallyguard_supervisor::supervisor::FirstLaunch;
 use tempfile::TempDir;
@@ -83,6 +84,8 @@ impl HostileMesh {
 
         let data_dir = dir.path().join("data");
         disk.restore(&data_dir)?;
+        // A host can pass any copy off as the original.
+        CopiedLogs::find(&data_dir).map_or(Ok(()), CopiedLogs::adopt)?;
         let job = NodeJob { mesh: dir.path().into(), data_dir, ..self.nodes()[machine].job() };
         let process = job.launch(|cell| Ok(StartMode::Recover(Box::new(cell.charter()?))))?;
         Ok(Impostor { _process: process, _dir: dir })

@@ -163,15 +163,15 @@ fn run(
             Start::Second(*charter)
         }
         StartMode::Recover(old) => {
-            let me = credentials.identity().key.member_id();
-            files_read = Some(LogFiles::list(dir.clone(), old.certificate.unverified(), me)?);
-            let mut logs =
-                crate::read_logs(&dir, &credentials.sealing_key, old.certificate.unverified())?;
+            let (me, cell) = (credentials.identity().key.member_id(), old.certificate.unverified());
+            files_read = Some(LogFiles::list(dir.clone(), cell, me)?);
+            let mut logs = crate::read_logs(&dir, &credentials.sealing_key, cell)?;
+            stored_logs::doubt_copies(&dir, &credentials, cell, &mut logs);
             if left_under_0_4 {
                 stored_logs::doubt_those_without_marks(&mut logs);
             }
-            stored_logs::claim_own(&dir, &credentials, old.certificate.unverified(), &logs);
-            later = stored_logs::later_identities(&dir, old.certificate.unverified())?;
+            stored_logs::claim_own(&dir, &credentials, cell, &logs);
+            later = stored_logs::later_identities(&dir, cell)?;
             Start::Recover { old: *old, logs }
         }
     };

@@ -10,11 +10,12 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io;
 use std::time::Instant;
+use tallyguard_control::home::{self, HomeFile};
 use tallyguard_enclave::Dir;
 use tallyguard_node_core::{LogRecord, RecordCache, ReplayedLog};
 use tallyguard_protocol::cell::CellCertificate;
-use tallyguard_protocol::founding::{LaterIdentity, LogSummary};
-use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::founding::{LaterIdentity, LogPosition, LogSummary};
+use tallyguard_protocol::ids::{MemberId, PublicKey};
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::token::Credentials;
 use tallyguard_protocol::wire::{self, Format, Malformed};
@@ -114,6 +115,38 @@ pub fn doubt_those_without_marks(logs: &mut [ReplayedLog]) {
     logs.iter_mut().filter(may_be_old).for_each(ReplayedLog::mark_damaged);
 }
 
+/// A member may have acked more since its log was copied, unless it had stopped for good by then.
+/// Another machine's log is left to the signers, whom the plan asks to vouch for it as a copy.
+pub fn doubt_copies(
+    dir: &Dir,
+    credentials: &Credentials,
+    cell: &CellCertificate,
+    logs: &mut [ReplayedLog],
+) {
+    let machine = credentials.identity().machine;
+    for log in logs {
+        let LogPosition { member, halted, .. } = log.summary().position;
+        if halted || log.end().is_ended || voted_on(log).is_some_and(|it| it != machine) {
+            continue;
+        }
+        let keys = LogKeys::new(&credentials.sealing_key, cell, member);
+        let why = match home::find(dir, &keys.home()) {
+            Ok(HomeFile::Here | HomeFile::Renumbered) => continue,
+            Ok(HomeFile::Missing) if log.level() < home::FIRST_LEVEL => continue,
+            Ok(HomeFile::Missing | HomeFile::Elsewhere) => "it is a copy".into(),
+            Err(why) => format!("cannot read its `.home` file: {why}"),
+        };
+        tracing::error!(
+            %member,
+            why,
+            "a log counts as damaged, since its member may have acked more on another disk. Put \
+             that disk back. Or, if the copy was made after its node had stopped, run \
+             `tallyguard node --adopt-copy`"
+        );
+        log.mark_damaged();
+    }
+}
+
 /// Marks the logs that show their member voting on this machine, so that they can be deleted in
 /// time. Release 0.1 made no markers of its own.
 pub fn claim_own(
@@ -124,15 +157,17 @@ pub fn claim_own(
 ) {
     let machine = credentials.identity().machine;
     let owner = SeatMarker::new(&credentials.sealing_key, machine);
-    for LogSummary { position, voter_sets, seats, .. } in logs.iter().map(ReplayedLog::summary) {
-        let seat = voter_sets.iter().flatten().find(|voter| voter.member == position.member);
-        if seat.is_some_and(|voter| {
-            seats.iter().any(|it| (it.id, it.machine) == (voter.seat, machine))
-        }) {
-            // Without a marker the log is only kept.
-            owner.claim(dir, CellLabel::new(cell), position.member).ok();
-        }
+    for log in logs.iter().filter(|log| voted_on(log) == Some(machine)) {
+        // Without a marker the log is only kept.
+        owner.claim(dir, CellLabel::new(cell), log.summary().position.member).ok();
     }
+}
+
+/// The machine of the seat in which the log shows its own member as a voter.
+fn voted_on(log: &ReplayedLog) -> Option<PublicKey> {
+    let LogSummary { position, voter_sets, seats, .. } = log.summary();
+    let voter = voter_sets.iter().flatten().find(|voter| voter.member == position.member)?;
+    seats.iter().find(|seat| seat.id == voter.seat).map(|seat| seat.machine)
 }
 
 /// The identities after `cell` that have log files in `dir`, the newest first.

@@ -2,7 +2,7 @@
 //! mounted late or files are copied in.
 
 use crate::input::Input;
-use crate::log::LogFileKind::{Checkpoint, Records, Segment};
+use crate::log::LogFileKind::{Checkpoint, Home, Records, Segment};
 use crate::log::{CellLabel, LogFileName};
 use crate::mailbox::Mailbox;
 use crate::threads::spawn;
@@ -67,9 +67,10 @@ impl LogFiles {
 
     fn present(&self) -> io::Result<HashMap<String, FileVersion>> {
         // The other kinds hold no write, and the keeper may store an end file after the launch.
-        let holds_writes = |kind| matches!(kind, Segment | Checkpoint | Records);
+        // An adoption changes what a log is worth.
+        let shapes_the_offer = |kind| matches!(kind, Segment | Checkpoint | Records | Home);
         let matters = |file: &LogFileName| {
-            file.cell.continues(self.old) && file.member != self.me && holds_writes(file.kind)
+            file.cell.continues(self.old) && file.member != self.me && shapes_the_offer(file.kind)
         };
         let names = LogFileName::list(&self.dir)?.into_iter().filter(matters);
         let stamped = |name: String| match self.stamp(&name) {

@@ -38,8 +38,9 @@ pub struct Args {
     /// Listen on this address, and not on the one that others dial.
     #[arg(long, value_name = "IP", env = "TALLYGUARD_BIND")]
     bind: Option<IpAddr>,
-    /// Start no node, but let a parked member resume on the copy of its log that is in the data
-    /// directory. First empty the old directory, unless its disk is gone for good.
+    /// Start no node, but let the copy of a log in the data directory count as the original, for a
+    /// parked member or a recovery. It must have been made after its node stopped. First empty the old
+    /// directory, unless its disk is gone for good.
     #[arg(long)]
     adopt_copy: bool,
     /// With --adopt-copy, go ahead without asking.
@@ -92,8 +93,9 @@ fn adopt_copy(data_dir: &Path, confirm: Confirm, output: OutputMode) -> anyhow::
     let (path, count) = (copies.path().to_owned(), copies.count());
     if count > 0 {
         let meaning = format!(
-            "The node will resume on the copy in {path:?}, and ack writes that the old directory \
-             lacks. A recovery that read the old one could lose those writes. Go on only if that \
+            "The copy in {path:?} will count as the original, and a node may ack writes there that \
+             the old directory lacks. A recovery that took an outdated log for whole could lose \
+             acked writes. Go on only if the copy was made after its node had stopped, and the old \
              directory has been emptied, or its disk is gone for good."
         );
         confirm.ask(&meaning, "adopt")?;
@@ -101,7 +103,7 @@ fn adopt_copy(data_dir: &Path, confirm: Confirm, output: OutputMode) -> anyhow::
     }
     let text = match count {
         0 => format!("Every log in {path:?} is already that directory's own."),
-        _ => format!("Adopted the copy in {path:?}. A waiting node can now resume on it."),
+        _ => format!("Adopted the copy in {path:?}. A waiting node can now use it."),
     };
     Ok(output.print(&json!({"data_dir": path.to_string_lossy(), "adopted": count}), text)?)
 }

@@ -636,7 +636,7 @@ fn a_volume_whose_writes_a_recovery_lost_is_found_and_retired() {
         for n in 1 2 3; do cp -r node-$n/data old-$n; done
         echo '{"op": "put", "key": "balance", "value": "0"}' | kv host-1 account-1
         for n in 1 2 3; do
-          stop node-$n node; stop node-$n keeper; rm -r node-$n/data; mv old-$n node-$n/data
+          stop node-$n node; stop node-$n keeper; rm node-$n/data/*; mv old-$n/* node-$n/data
         done"#,
     );
     operator.turn_to(RECOVERY, "Read the logs").rest();

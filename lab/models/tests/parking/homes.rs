@@ -5,13 +5,15 @@
 //! adopts a copy only while the member waits for its log.
 //!
 //! Any step of the node may fail, or come as late as it likes. The node hears of each change of the
-//! path at once, where a real one takes up to a quarter of a second.
+//! path at once, where a real one takes up to a quarter of a second. But a recovery may read any
+//! directory at any moment, so what it takes for whole does not depend on the path.
 
 use crate::{Bug, is};
 use tallyguard_models::{Model, NOBODY, Step, step};
 
 pub const ACKED_BESIDE_AN_OLD_LOG: &str = "the member has acked beside a log that it once wrote";
 pub const ACKED_ASTRAY: &str = "the member has acked a write that its data path does not lead to";
+pub const COPY_PASSES: &str = "a recovery would take a log that lacks an acked write for whole";
 
 const DIRS: u8 = 3;
 const PATH_CHANGES: u8 = 3;
@@ -54,6 +56,9 @@ pub struct Homes {
     baton: Option<u8>,
     launch: Option<Launch>,
     writes: u8,
+    acked: u8,
+    /// The operator has adopted wrongly, or put an old log back in a home. No rule can see that.
+    has_misled: bool,
     violation: Option<&'static str>,
     has_acked_on_a_copy: bool,
     has_adopted: bool,
@@ -100,6 +105,7 @@ impl Homes {
                 if let Some(log) = source.log {
                     step(out, self, (from, "has its log copied to", to), |world| {
                         world.copies += 1;
+                        world.has_misled |= world.dir(to).home == Some(to);
                         let target = world.dir(to);
                         target.is_own &= target.log == Some(log);
                         target.log = Some(log);
@@ -119,6 +125,7 @@ impl Homes {
                 && (is_true || is(Bug::AdoptsBesideTheOldLog))
             {
                 step(out, self, (to, "is adopted", NOBODY), |world| {
+                    world.has_misled |= !is_true || world.dir(to).log < Some(self.acked);
                     (world.dir(to).home, world.has_adopted) = (Some(to), true)
                 });
             }
@@ -147,13 +154,14 @@ impl Homes {
 
     fn member_steps(&self, launch: Launch, out: &mut Vec<(Step, Self)>) {
         let (here, is_between_disks) = (launch.dir, launch.left.contains(&true));
-        if !launch.has_checkpoint_here {
+        let has_home = self.dirs[usize::from(here)].home == Some(here);
+        let may_claim = launch.has_checkpoint_here || !is_between_disks;
+        if !has_home && (may_claim || is(Bug::ClaimsBeforeItsCheckpoint)) {
             step(out, self, (here, "gets a home file", NOBODY), |it| {
                 it.dir(here).home = Some(here)
             });
         }
-        let has_home = self.dirs[usize::from(here)].home == Some(here);
-        if self.writes < WRITES && (has_home || launch.has_checkpoint_here) {
+        if self.writes < WRITES && (has_home || is_between_disks) {
             step(out, self, (here, "gets a checkpoint or a write", NOBODY), |world| {
                 world.writes += 1;
                 let log = Some(world.writes);
@@ -163,9 +171,8 @@ impl Homes {
                 launch.synced = log.filter(|_| !is_between_disks);
             });
         }
-        for old in
-            (0..DIRS).filter(|&it| launch.left[usize::from(it)] && launch.has_checkpoint_here)
-        {
+        let has_settled = launch.has_checkpoint_here && has_home;
+        for old in (0..DIRS).filter(|&it| launch.left[usize::from(it)] && has_settled) {
             step(out, self, (old, "has its old log deleted", NOBODY), |world| {
                 if old != here {
                     let home = world.dir(old).home.filter(|_| is(Bug::LeftDirectoryKeepsItsHome));
@@ -178,7 +185,7 @@ impl Homes {
         }
         if launch.synced.is_some() && !launch.is_astray {
             step(out, self, (NOBODY, "the member acks", NOBODY), |world| {
-                world.running().synced = None;
+                world.acked = world.running().synced.take().unwrap();
                 world.has_acked_on_a_copy |= world.has_adopted && here != 0;
                 if world.dir(self.path).log < launch.synced {
                     world.violation = Some(ACKED_ASTRAY);
@@ -232,7 +239,10 @@ impl Model for Homes {
     }
 
     fn violation(&self) -> Option<&'static str> {
-        self.violation
+        let lacks_an_ack = |it: &Directory| it.log.is_some_and(|log| log < self.acked);
+        let passes = |at, it: &Directory| it.home == Some(at) || is(Bug::RecoveryTakesAnyCopy);
+        let misleads = (0..DIRS).zip(&self.dirs).any(|(at, it)| lacks_an_ack(it) && passes(at, it));
+        self.violation.or((misleads && !self.has_misled).then_some(COPY_PASSES))
     }
 
     fn is_goal(&self) -> bool {

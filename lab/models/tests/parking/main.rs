@@ -11,7 +11,7 @@ mod rounds;
 use batons::{Budget, Protocol, World};
 use ends::{Ends, LOST_ACK};
 use hand_over::{HandOver, Host, LOST_BATON, USED_TWICE};
-use homes::{ACKED_ASTRAY, ACKED_BESIDE_AN_OLD_LOG, Homes};
+use homes::{ACKED_ASTRAY, ACKED_BESIDE_AN_OLD_LOG, COPY_PASSES, Homes};
 use raft::{LOST_ENTRY, Raft, TWO_LEADERS};
 use release::{LEAK, Release};
 use rounds::{LOST_WRITE, STALE_READ, Volume};
@@ -67,6 +67,8 @@ pub enum Bug {
     AcksUntilItHasFollowed,
     AnyMoveEndsTheWait,
     OldDirectorysSyncCounts,
+    RecoveryTakesAnyCopy,
+    ClaimsBeforeItsCheckpoint,
 }
 
 thread_local!(static PLANTED: Cell<Option<Bug>> = const { Cell::new(None) });
@@ -172,6 +174,7 @@ fn a_member_acks_only_where_its_path_leads_and_beside_no_old_log() {
         ACKED_ASTRAY,
         &[AcksUntilItHasFollowed, AnyMoveEndsTheWait, OldDirectorysSyncCounts],
     );
+    catches(scenario, COPY_PASSES, &[RecoveryTakesAnyCopy, ClaimsBeforeItsCheckpoint]);
 }
 
 #[test]

@@ -32,7 +32,7 @@ pub enum LogFileKind {
     /// An empty file, which says that checkpoints from its number on have no segments yet.
     Starting,
     End,
-    /// Names the directory in which the member may resume. Its number is always 0.
+    /// Names the directory that has the member's own log. Its number is always 0.
     Home,
 }
 

@@ -83,6 +83,10 @@ impl LogNote {
         })
     }
 
+    pub(super) fn is_between_disks(&self) -> bool {
+        self.0.pass(|note| note.is_between_disks)
+    }
+
     pub(super) fn set_between_disks(&self, is_so: bool) {
         self.0.pass(|note| note.is_between_disks = is_so);
     }

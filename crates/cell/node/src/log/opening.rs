@@ -72,14 +72,16 @@ impl Opening {
         record: impl Loggable,
         note: &LogNote,
     ) -> io::Result<Self> {
+        // Nothing resumes from a halt or follows it, and it may be short of room.
+        let needs_home = !record.is_final();
         // A halt's checkpoint says for itself that it needs no segment.
         if !record.is_final() {
             unused.excuse_segments(dir, keys)?;
         }
         let number = unused.checkpoint;
         unused.checkpoint += 1;
-        // Nothing resumes from a halt, which may be short of room.
-        if !record.is_final() {
+        // The member can park once its checkpoint is noted, unless it is between disks.
+        if needs_home && !note.is_between_disks() {
             home::claim(dir, &keys.home())?;
         }
         // The gap keeps a reader from running on into this run from any earlier checkpoint.
@@ -105,6 +107,10 @@ impl Opening {
         // Or a power cut could bring them back, to pass for the log if this checkpoint is damaged.
         if !replaced.is_empty() {
             sync_names(&dir.prepare_sync()?)?;
+        }
+        // Any sooner, and a copy in a new directory would pass for the member's own log.
+        if needs_home {
+            home::claim(dir, &keys.home())?;
         }
         Ok(Self { name, layout, required, files })
     }

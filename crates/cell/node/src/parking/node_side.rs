@@ -17,8 +17,6 @@ use tallyguard_node_core::{LogRecord, Node, ResumableLog};
 use tallyguard_protocol::parking::{Parked, ToKeeper};
 use tallyguard_protocol::token::Credentials;
 
-/// Only a node that writes a `.home` file can store a log of this level.
-const HOME_LEVEL: u8 = 7;
 /// Release 0.6 made this file in a directory that a waiting launch was given in place of another.
 const LIST_OF_0_6: &str = "left-directories";
 
@@ -164,9 +162,9 @@ impl ParkedDir {
     fn is_home(&self, keys: &LogKeys, log: &ResumableLog) -> io::Result<bool> {
         Ok(match home::find(&self.dir, &keys.home())? {
             HomeFile::Here => true,
-            HomeFile::Elsewhere => false,
+            HomeFile::Renumbered | HomeFile::Elsewhere => false,
             HomeFile::Missing => {
-                log.is_readable_at(HOME_LEVEL - 1)
+                log.is_readable_at(home::FIRST_LEVEL - 1)
                     && !self.has_left_a_log
                     && self.dir.open_if_regular(LIST_OF_0_6)?.is_none()
             }

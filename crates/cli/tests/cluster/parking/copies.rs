@@ -50,7 +50,7 @@ fn put_back(old: &Path, node: &LocalNode) {
     fs::rename(old, &node.data_dir).unwrap();
 }
 
-fn home_in(dir: &Path) -> PathBuf {
+pub fn home_in(dir: &Path) -> PathBuf {
     dir.join(file_in(dir, LogFileKind::Home).unwrap().to_string())
 }
 

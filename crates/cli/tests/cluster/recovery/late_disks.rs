@@ -2,7 +2,9 @@
 
 use super::late_logs::with_two_old_disks;
 use super::{assert_kept, load, three_nodes};
-use crate::support::{Local, Signal, TIMEOUT, Written, copy_files, eventually, freeze, signal};
+use crate::support::{
+    Local, Signal, TIMEOUT, Written, clone_node_disk, eventually, freeze, signal,
+};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -65,7 +67,7 @@ fn so_are_files_that_are_copied_into_the_data_directory() {
     await_restart(&mesh, 2, || {
         // Or it could start again halfway through the copy, and once more under the next plan.
         freeze(mesh.node_pid(2));
-        copy_files(&aside, &mesh.disk(2));
+        clone_node_disk(&aside, &mesh.disk(2));
         signal(mesh.node_pid(2), Signal::CONT);
     });
     mesh.operator("recover --accept-damage").fails(6, "saved plan lacks");
@@ -132,6 +134,18 @@ fn a_plan_waits_for_a_seat_that_gave_it_no_log_and_has_fallen_silent() {
     mesh.operator("recover --accept-damage --timeout 0.1").fails(3, waits);
     [1, 3].into_iter().for_each(|root| drop(mesh.confirm(root).ok()));
     mesh.operator("recover apply --timeout 0.1").fails(3, waits);
+    let said = mesh.operator("recover --accept-damage").ok().stderr;
+    assert!(said.contains(waits), "{said}");
+}
+
+#[test]
+fn after_the_confirmation_accepted_damage_passes_only_a_silence_that_has_been_shown() {
+    let (mesh, ..) = with_a_disk_aside();
+    open_without_the_writes(&mesh);
+    [1, 3].into_iter().for_each(|root| drop(mesh.confirm(root).ok()));
+    mesh.nodes()[2].kill();
+    let waits = "seats [2] may hold logs that the plan has not read";
+    mesh.operator("recover --accept-damage --timeout 1").fails(3, waits);
     let said = mesh.operator("recover --accept-damage").ok().stderr;
     assert!(said.contains(waits), "{said}");
 }
@@ -246,7 +260,7 @@ fn a_waiver_does_not_go_back_on_a_successor_that_served_once_a_late_disk_shows_i
 #[test]
 fn a_confirmed_successor_whose_logs_late_disks_have_hidden_leaves_a_way_on() {
     let (mesh, _, true_disk) = with_a_disk_aside();
-    let other_disk = copy_files(&mesh.disk(1), &mesh.scratch("other"));
+    let other_disk = clone_node_disk(&mesh.disk(1), &mesh.scratch("other"));
     open_without_the_writes(&mesh);
     await_the_successors_logs(&mesh);
     [1, 3].into_iter().for_each(|root| drop(mesh.confirm(root).ok()));

@@ -3,7 +3,9 @@
 use super::marks::{await_marks, exchange};
 use super::{assert_kept, load, three_nodes};
 use crate::middleman::Middleman;
-use crate::support::{Local, Signal, TIMEOUT, Written, copy_files, eventually, freeze, signal};
+use crate::support::{
+    Local, Signal, TIMEOUT, Written, clone_node_disk, copy_files, eventually, freeze, signal,
+};
 use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -19,7 +21,7 @@ use tallyguard_supervisor::supervisor::{FirstLaunch, Policy, Supervisor};
 pub(super) fn copy_all_disks(mesh: &Local) -> [PathBuf; 3] {
     let pids = [0, 1, 2].map(|seat| mesh.node_pid(seat));
     pids.into_iter().for_each(freeze);
-    let copy = |seat| copy_files(&mesh.disk(seat), &mesh.scratch(&format!("old-{seat}")));
+    let copy = |seat| clone_node_disk(&mesh.disk(seat), &mesh.scratch(&format!("old-{seat}")));
     let copies = [0, 1, 2].map(copy);
     pids.into_iter().for_each(|pid| signal(pid, Signal::CONT));
     copies

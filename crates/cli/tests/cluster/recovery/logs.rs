@@ -1,14 +1,14 @@
 //! What hosts can do to the logs before they are read.
 
 use super::{assert_kept, load, missing_seats};
-use crate::support::{Local, Signal, copy_files, signal};
+use crate::support::{Local, Signal, clone_node_disk, copy_files, signal};
 use std::fs::{self, File};
 use std::path::Path;
 use tallyguard_adversary::disk::Snapshot;
 
 fn replace_files(from: &Path, to: &Path) {
     fs::remove_dir_all(to).unwrap();
-    copy_files(from, to);
+    clone_node_disk(from, to);
 }
 
 /// A segment's last block is sealed before any frame is written.

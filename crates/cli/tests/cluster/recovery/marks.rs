@@ -1,7 +1,7 @@
 //! Logs that look whole, and that only the other logs show to be old.
 
 use super::{assert_kept, load, three_nodes};
-use crate::support::{Load, Local, Signal, copy_files, eventually, freeze, signal};
+use crate::support::{Load, Local, Signal, clone_node_disk, eventually, freeze, signal};
 use std::fs;
 use std::path::{Path, PathBuf};
 use tallyguard_dev::CellPlan;
@@ -10,7 +10,7 @@ use tallyguard_dev::CellPlan;
 fn clone_disk(mesh: &Local, seat: usize) -> PathBuf {
     let clone = mesh.scratch(&format!("clone-{seat}"));
     freeze(mesh.node_pid(seat));
-    copy_files(&mesh.disk(seat), &clone);
+    clone_node_disk(&mesh.disk(seat), &clone);
     signal(mesh.node_pid(seat), Signal::CONT);
     clone
 }
@@ -84,7 +84,7 @@ fn a_log_that_lost_its_end_counts_only_on_the_signers_word() {
     let earlier = clone_disk(&mesh, 0);
     await_marks(&mesh, &load, 1);
     let written = mesh.cut_power_under(load);
-    copy_files(&earlier, &mesh.disk(0));
+    clone_node_disk(&earlier, &mesh.disk(0));
 
     mesh.read_logs_on(0..2);
     mesh.plan_without(&[2]).fails(1, "the logs on seats [0] are damaged");

@@ -20,6 +20,7 @@ pub use small_disk::SmallDisk;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
+use tallyguard_supervisor::adoption::CopiedLogs;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_tallyguard");
 pub const NODE_IMAGE: &str = env!("CARGO_BIN_EXE_tallyguard-node");
@@ -32,6 +33,12 @@ pub fn copy_files(from: &Path, to: &Path) -> PathBuf {
     for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
         fs::copy(file.path(), to.join(file.file_name())).unwrap();
     }
+    to.to_owned()
+}
+
+/// Copies a node's disk as a snapshot of its whole file system would, so that no node can tell.
+pub fn clone_node_disk(from: &Path, to: &Path) -> PathBuf {
+    CopiedLogs::find(&copy_files(from, to)).unwrap().adopt().unwrap();
     to.to_owned()
 }
 

@@ -105,8 +105,10 @@ pub enum DraftError {
     LaterLogLeftOut(SeatId),
     #[error(
         "the logs on seats {0:?} are damaged or old copies, and the others are too few to show that \
-         no acked write is lost. Bring in more seats, or find the true disk or a sound copy. If there \
-         is none, and the signers agree to lose whatever those logs lack, plan with --accept-damage"
+         no acked write is lost. Bring in more seats, or find the true disk or a sound copy. A copy \
+         that was made after its node had stopped counts once `tallyguard node --adopt-copy` has been \
+         run on it. If there is none, and the signers agree to lose whatever those logs lack, plan \
+         with --accept-damage"
     )]
     Damaged(Vec<SeatId>),
     #[error(

@@ -15,6 +15,7 @@ pub mod mesh_dir;
 pub mod names;
 pub(crate) mod receipts;
 pub mod register;
+pub(crate) mod silences;
 pub mod tags;
 pub mod unanswered;
 pub(crate) mod withdrawals;

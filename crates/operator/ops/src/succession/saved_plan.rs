@@ -5,8 +5,7 @@ use super::offers::present_offers;
 use crate::asking::gaps;
 use crate::asking::recovery::Statuses;
 use crate::cell::Cell;
-use crate::records::withdrawals;
-use crate::records::{directory, exported};
+use crate::records::{directory, exported, silences, withdrawals};
 use crate::waiting::retry;
 use crate::{MeshDir, Unavailable, unavailable};
 use anyhow::{Result, bail};
@@ -96,15 +95,27 @@ pub(super) fn check(
     if !saved.proposal.unheard_seats(&[], |_| false).is_empty() {
         std::thread::sleep(NOTICE);
     }
-    let weighed = retry(timeout, || late_seats(cell, &directory, &saved, &seats));
-    let overrides = is_confirmed && accepts_loss;
+    let mut silent = Vec::new();
+    let weighed = retry(timeout, || {
+        let late;
+        (late, silent) = late_and_silent_seats(cell, &directory, &saved, &seats)?;
+        if late.is_empty() && !silent.is_empty() {
+            return Err(unavailable!("{}", describe_silence(&silent)));
+        }
+        Ok(late)
+    });
+    // The flag may have been given for the plan's own damage, so it passes nothing that is news.
+    let overrides =
+        is_confirmed && silences::show(cell, saved.proposal.charter.id(), &silent)? && accepts_loss;
     let finding = match weighed {
         Ok(late) if late.is_empty() => return Ok(()),
         Ok(late) => {
-            let finding = format!(
+            let mut finding = format!(
                 "seats {late:?} offer logs that the plan lacks, so it may lose acked writes"
             );
-            // The flag may have been given for the plan's own damage, and this is news.
+            if is_confirmed && !silent.is_empty() {
+                finding += &format!(". Also, {}", describe_silence(&silent));
+            }
             let known = directory.objectors(saved.proposal.charter.id());
             if !overrides || late.iter().any(|seat| !known.contains(seat)) {
                 bail!("{finding}. {remedy}");
@@ -128,13 +139,13 @@ pub(super) fn check(
     Ok(())
 }
 
-/// The plan's [`objectors`]. With none, it is unavailable while a seat that could be one is silent.
-fn late_seats(
+/// The plan's [`objectors`], and the silent seats that could be.
+fn late_and_silent_seats(
     cell: &Cell,
     directory: &CellDirectory,
     saved: &SavedPlan,
     seats: &[Seat],
-) -> Result<Vec<SeatId>> {
+) -> Result<(Vec<SeatId>, Vec<SeatId>)> {
     let (plan, without) = (saved.proposal, &saved.records.without);
     let offers = present_offers(cell, saved.old, seats, without);
     let mut on_offer = directory.late_logs(plan, &offers, without);
@@ -147,14 +158,14 @@ fn late_seats(
     let late = objectors(cell, directory, plan, &on_offer)?.into_iter().chain(successors);
     let late = Vec::from_iter(BTreeSet::from_iter(late));
     let statuses = LazyCell::new(|| Statuses::ask_even_if_slow(cell));
-    let unheard = plan.unheard_seats(&offers, |launch| statuses.runs_on_its_disk(launch));
-    if late.is_empty() && !unheard.is_empty() {
-        return Err(unavailable!(
-            "seats {unheard:?} may hold logs that the plan has not read, since their recovery nodes \
-             have stopped, as they do when a log turns up, or cannot follow their data paths"
-        ));
-    }
-    Ok(late)
+    Ok((late, plan.unheard_seats(&offers, |launch| statuses.runs_on_its_disk(launch))))
+}
+
+fn describe_silence(seats: &[SeatId]) -> String {
+    format!(
+        "seats {seats:?} may hold logs that the plan has not read, since their recovery nodes have \
+         stopped, as they do when a log turns up, or cannot follow their data paths"
+    )
 }
 
 /// The logs may have lost any order, such as the one that restricted the cell.

@@ -1,0 +1,34 @@
+//! The silent seats that the operator has been told of, since the holders confirmed a plan.
+//!
+//! A note is no verdict on a seat, and stops nothing. No merge takes it, since it tells only what
+//! was shown here.
+
+use crate::cell::Cell;
+use crate::files::document::Document;
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use tallyguard_protocol::ids::{CellId, SeatId};
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ShownSilence {
+    plan: CellId,
+    seats: BTreeSet<SeatId>,
+}
+
+impl Document for ShownSilence {
+    const FORMAT: &'static str = "silent seats that were shown";
+}
+
+/// Notes that just these `seats` are being shown. Returns whether the last run showed each of them.
+pub(crate) fn show(cell: &Cell, plan: CellId, seats: &[SeatId]) -> Result<bool> {
+    let path = cell.dir.join("silent-seats.json");
+    let now = ShownSilence { plan, seats: seats.iter().copied().collect() };
+    let last = ShownSilence::load_if_there(&path)?.filter(|last| last.plan == plan);
+    let shown = last.map(|last| last.seats).unwrap_or_default();
+    if shown != now.seats {
+        now.replace(&path)?;
+    }
+    Ok(now.seats.is_subset(&shown))
+}
