@@ -52,6 +52,7 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [X306](X306-a-taken-back-append-with-no-notice.md) | A taken-back append ended a successor. | fixed, for a predecessor of 0.7 | `a_predecessor_may_take_back_what_the_head_lacks` |
 | [Z30](Z30-a-query-on-a-full-disk-ended-the-instance.md) | A query on a full disk ended the instance. | fixed | `a_query_ends_no_instance_however_little_room_the_disk_has` |
 | [Z31](Z31-an-fts-table-answered-from-its-old-words.md) | An FTS table answered from its old words. | fixed | `an_fts_table_is_read_but_not_searched_or_changed_until_it_is_rebuilt` |
+| [Z120](Z120-an-fts-table-over-a-view-kept-its-old-words.md) | An FTS table over a view kept its old words. | fixed | `so_can_those_that_a_view_or_a_generated_column_has_made_into_text` |
 | [Z32](Z32-a-function-on-one-connection-decides-an-index.md) | A function that one connection replaces decides an index for all. | documented limit | `a_connection_without_the_stand_in_misses_what_that_has_indexed` |
 | [Z33](Z33-a-repaired-index-stayed-set-aside-on-other-connections.md) | A repaired index stayed set aside on other connections. | fixed | `every_connection_writes_again_once_another_has_repaired_the_only_such_index` |
 | [Z34](Z34-a-shared-connection-is-closed-under-its-user.md) | A pool's one shared connection is closed under its user. | open | |

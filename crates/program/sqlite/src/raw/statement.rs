@@ -67,21 +67,19 @@ impl RawStatement {
         unsafe { api::tgs_calls_stand_in(self.raw) != 0 }
     }
 
-    /// Runs a query, and keeps none of its rows. It stops at the first value that `is_wanted`.
-    pub fn has_value(self, is_wanted: impl Fn(ValueRef<'_>) -> bool) -> Result<bool> {
+    /// Runs a query, and keeps none of its rows.
+    pub fn for_each_value(self, mut each: impl FnMut(ValueRef<'_>)) -> Result<()> {
         // SAFETY: no value outlives its row, and the statement ends with this call.
         unsafe {
             loop {
                 match api::tgs_step(self.raw) {
-                    code::DONE => return Ok(false),
+                    code::DONE => return Ok(()),
                     code::ROW => {}
                     result => return Err(self.db.error(result)),
                 }
                 for at in 0..api::tgs_column_count(self.raw) {
                     let value = value_of(api::tgs_column_value(self.raw, at));
-                    if is_wanted(value.ok_or_else(|| Error::sqlite(code::NOMEM))?) {
-                        return Ok(true);
-                    }
+                    each(value.ok_or_else(|| Error::sqlite(code::NOMEM))?);
                 }
             }
         }

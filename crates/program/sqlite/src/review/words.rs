@@ -55,12 +55,27 @@ impl WordIndex {
         self.content.as_ref().is_some_and(|table| !db.has_name(table))
     }
 
+    /// A view or a generated column may itself make text of a number, or choose its rows by such text.
     fn depends_on_digits(&self, db: &Database) -> Result<bool> {
-        let rows =
-            RawStatement::prepare(db, &format!("SELECT * FROM main.{}", quoted(&self.name)))?;
-        rows.has_value(
-            |it| matches!(it, ValueRef::Real(it) if real_to_text(it, 15) != real_to_text(it, 17)),
-        )
+        let own = db.float_digits();
+        let differs = self.hash_rows(db, 15).and_then(|it| Ok(it != self.hash_rows(db, 17)?));
+        db.set_float_digits(own);
+        differs
+    }
+
+    /// Of the text that FTS would index with so many digits.
+    fn hash_rows(&self, db: &Database, digits: i32) -> Result<blake3::Hash> {
+        db.set_float_digits(digits);
+        let (all, mut hasher) =
+            (format!("SELECT rowid, * FROM main.{}", quoted(&self.name)), blake3::Hasher::new());
+        let mut add = |bytes: &[u8]| _ = hasher.update(&bytes.len().to_le_bytes()).update(bytes);
+        RawStatement::prepare(db, &all)?.for_each_value(|value| match value {
+            ValueRef::Null => add(b""),
+            ValueRef::Integer(it) => add(it.to_string().as_bytes()),
+            ValueRef::Real(it) => add(real_to_text(it, digits).as_ref()),
+            ValueRef::Text(it) | ValueRef::Blob(it) => add(it),
+        })?;
+        Ok(hasher.finalize())
     }
 
     fn rebuild_if_wrong(&self, db: &Database) -> Result<()> {

@@ -157,6 +157,30 @@ fn reals_that_a_sqlite_with_other_digits_put_into_an_fts_table_can_be_deleted() 
 }
 
 #[test]
+fn so_can_those_that_a_view_or_a_generated_column_has_made_into_text() {
+    let contents = [
+        "CREATE TABLE t (n); CREATE VIEW u AS SELECT rowid AS rowid, n || ' kg' AS a FROM t",
+        "CREATE TABLE u (n, a AS (n || ' kg'))",
+    ];
+    for ((content, table), module) in
+        contents.into_iter().zip(["t", "u"]).flat_map(|it| [(it, "fts4"), (it, "fts5")])
+    {
+        let launch = Launch::new();
+        let schema = format!(
+            "{content}; CREATE VIRTUAL TABLE f USING {module} (a, content='u');
+            INSERT INTO {table} (n) VALUES (0.1 + 0.2); INSERT INTO f (rowid, a) SELECT 1, a FROM u"
+        );
+        let file = plain_file(|plain| plain.execute_batch(&schema).unwrap());
+        launch.db.restore(&as_written_by(3_040_001, file)).unwrap();
+        let db = launch.take_over();
+        assert_eq!(one::<String>(&db, "SELECT a FROM f"), "0.3 kg");
+        assert_eq!(one::<i64>(&db, "SELECT count(*) FROM f WHERE f MATCH '3'"), 1, "{schema}");
+        db.execute_batch("DELETE FROM f WHERE rowid = 1").unwrap();
+        assert_eq!(one::<i64>(&db, "SELECT count(*) FROM f WHERE f MATCH '3*'"), 0, "{schema}");
+    }
+}
+
+#[test]
 fn so_they_can_whichever_functions_the_program_has_removed_or_replaced() {
     let schema = "CREATE VIRTUAL TABLE f USING fts5 (a); INSERT INTO f VALUES (0.1 + 0.2)";
     let file = as_written_by(3_040_001, plain_file(|plain| plain.execute_batch(schema).unwrap()));
