@@ -110,6 +110,13 @@ impl CopiesArg {
 }
 
 #[derive(clap::Args)]
+pub struct PlatformArg {
+    /// Reach the platform through its socket in this directory, as from a container.
+    #[arg(long, value_name = "DIR", env = "TALLYGUARD_PLATFORM_DIR")]
+    pub platform_dir: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
 pub struct NodeFilesArg {
     /// The image that the node's manifest names [default: the tallyguard-node beside this binary,
     /// or this binary if the manifest names it].

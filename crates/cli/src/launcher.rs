@@ -1,6 +1,6 @@
 //! Launching a program on this machine, for `run` and `volume verify`.
 
-use crate::args::MachineArg;
+use crate::args::{MachineArg, PlatformArg};
 use crate::failure::{Failure, code_of_launch};
 use anyhow::Result;
 use serde_json::Value;
@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tallyguard_dev::ProgramHost;
 use tallyguard_ops::MeshDir;
-use tallyguard_platform::{LaunchError, LaunchSpec, Running};
+use tallyguard_platform::{LaunchError, LaunchSpec, PlatformAddress, Running};
 use tallyguard_protocol::ids::PublicKey;
 use tallyguard_protocol::manifest::SignedManifest;
 use tallyguard_sdk::HostSettings;
@@ -20,6 +20,7 @@ const LEAST_LAUNCH_TIMEOUT: Duration = Duration::from_secs(2);
 /// The machine that a program is launched on, and what it tells the program.
 pub struct Launcher {
     machine: PublicKey,
+    socket_dir: Option<PathBuf>,
     settings: Value,
     timeout: Duration,
 }
@@ -30,7 +31,11 @@ impl Launcher {
         let agent = tallyguard_daemon::resolve(&agent)?;
         let settings = HostSettings { agent, timeout_s: Some(timeout.as_secs_f64()) };
         let timeout = timeout.max(LEAST_LAUNCH_TIMEOUT);
-        Ok(Self { machine, settings: serde_json::to_value(settings)?, timeout })
+        Ok(Self { machine, socket_dir: None, settings: serde_json::to_value(settings)?, timeout })
+    }
+
+    pub fn through(self, platform: &PlatformArg) -> Self {
+        Self { socket_dir: platform.platform_dir.clone(), ..self }
     }
 
     /// Adds settings of the program's own.
@@ -72,13 +77,18 @@ impl Launcher {
             stdio,
             timeout: self.timeout,
         };
-        Ok(tallyguard_platform::launch(self.machine, launch).map_err(explain)?)
+        let address =
+            PlatformAddress { machine: self.machine, socket_dir: self.socket_dir.as_deref() };
+        Ok(tallyguard_platform::launch(address, launch).map_err(explain)?)
     }
 }
 
 fn explain(error: LaunchError) -> Failure {
     let advice = match error {
-        LaunchError::NoPlatform(_) => "; is `tallyguard dev` or `tallyguard platform` running?",
+        LaunchError::NoPlatform(_) => {
+            "; is `tallyguard dev` or `tallyguard platform` running? From a \
+            container, give both it and this command a --platform-dir"
+        }
         _ => "",
     };
     Failure::new(code_of_launch(&error), format_args!("{error}{advice}"))

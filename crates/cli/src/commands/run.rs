@@ -1,5 +1,5 @@
 use super::run_copies;
-use crate::args::{CopiesArg, MachineArg, MeshArg, seconds};
+use crate::args::{CopiesArg, MachineArg, MeshArg, PlatformArg, seconds};
 use crate::dev_time;
 use crate::failure::{self, Exit, Failure};
 use crate::launch_warnings;
@@ -59,6 +59,8 @@ pub struct Args {
     check_later: bool,
     #[command(flatten)]
     machine: MachineArg,
+    #[command(flatten)]
+    platform: PlatformArg,
     /// How long the boot and each request wait for a majority of the mesh.
     #[arg(long, value_name = "SECONDS", env = "TALLYGUARD_TIMEOUT")]
     #[arg(default_value = "10", value_parser = seconds)]
@@ -115,7 +117,9 @@ fn launch(args: &Args) -> Result<(Signals, Running)> {
     let mut settings = args.settings.clone();
     settings.extend(args.standby.then(|| (HostSettings::STANDBY.into(), true.to_string())));
     dev_time::add_setting(&mesh.path, &mut settings)?;
-    let launcher = Launcher::new(&mesh, &args.machine, args.timeout)?.with(&settings)?;
+    let launcher = Launcher::new(&mesh, &args.machine, args.timeout)?
+        .through(&args.platform)
+        .with(&settings)?;
     let launcher = if args.verify { launcher.only_to_verify() } else { launcher };
     if args.manifest.is_none() {
         run_copies::check_disk(args.copies.asks_for_three()?, args.disk.as_deref())?;

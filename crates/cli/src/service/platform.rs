@@ -22,6 +22,9 @@ pub struct Args {
     /// Launch nothing that a signing key with a lower serial signed.
     #[arg(long, value_name = "SERIAL", env = "TALLYGUARD_SIGNER_FLOOR", default_value_t = 0)]
     signer_floor: u32,
+    /// Also listen on a socket in this directory, for `run` in a container.
+    #[arg(long, value_name = "DIR", env = "TALLYGUARD_PLATFORM_DIR")]
+    platform_dir: Option<PathBuf>,
     // Gains leaving no process behind; nothing to measure. Off, since restarting three platforms
     // then closed a cell. Turn it on only for throwaway meshes. See journal/platform-restart.md.
     /// Kill every enclave when the platform ends. `dev` stops in this way, like a power cut.
@@ -31,9 +34,12 @@ pub struct Args {
 
 pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     signals::stop_only_when_told()?;
-    let server = Server::open(&args.secrets)
+    let mut server = Server::open(&args.secrets)
         .with_context(|| format!("cannot start a platform with {:?}", args.secrets))?
         .with_signer_floor(args.signer_floor);
+    if let Some(dir) = &args.platform_dir {
+        server.listen_in(dir).with_context(|| format!("cannot make a socket in {dir:?}"))?;
+    }
     let (isolation, trusted) = match server.isolation() {
         Isolation::Users => ("users", "root"),
         Isolation::Landlock => ("landlock", "root and this user's processes outside the sandbox"),

@@ -4,6 +4,7 @@ mod adversary;
 mod bench;
 mod cells;
 mod confinement;
+mod containers;
 mod copies;
 mod dashboard;
 mod dev;

@@ -1,13 +1,14 @@
 //! The host's side: asking for a launch, and steering the process that results.
 
+use crate::address::PlatformAddress;
 use crate::messages::{
-    Exited, FurtherFile, LastReport, LaunchError, LaunchReply, LaunchReport, LaunchRequest,
-    ProcessHandle, ReportWanted, ShimsReport, SignerFloor, address,
+    EnclaveSignal, Exited, FurtherFile, HostWish, LastReport, LaunchError, LaunchReply,
+    LaunchReport, LaunchRequest, ProcessHandle, ShimsReport, SignerFloor,
 };
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
-use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, socket_with};
-use rustix::process::{Signal, geteuid, pidfd_send_signal};
+use rustix::net::{AddressFamily, SocketFlags, SocketType, socket_with};
+use rustix::process::Signal;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::net::Shutdown;
@@ -16,7 +17,7 @@ use std::os::unix::net::UnixStream;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
-use std::sync::OnceLock;
+use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
 use tallyguard_enclave::{Dir, channel};
 use tallyguard_protocol::ids::PublicKey;
@@ -45,8 +46,12 @@ pub struct LaunchSpec<'a> {
     pub timeout: Duration,
 }
 
-/// Asks the platform of `machine`, which must be running here, to start an enclave.
-pub fn launch(machine: PublicKey, launch: LaunchSpec) -> Result<Running, LaunchError> {
+/// Asks a machine's platform, which must be running here, to start an enclave.
+pub fn launch<'a>(
+    address: impl Into<PlatformAddress<'a>>,
+    launch: LaunchSpec,
+) -> Result<Running, LaunchError> {
+    let address = address.into();
     let cannot_open = |path: &Path, why| LaunchError::Io(format!("cannot open {path:?}: {why}"));
     let dir = Dir::at(launch.dir).map_err(|why| cannot_open(launch.dir, why))?;
     let (named, given) = (launch.manifest.unverified().files().len(), launch.files.len());
@@ -64,32 +69,32 @@ pub fn launch(machine: PublicKey, launch: LaunchSpec) -> Result<Running, LaunchE
         let image = open(launch.image)?;
         let further = launch.files.iter().map(|it| open(it)).collect::<Result<Vec<_>, _>>()?;
         let files = [image.as_fd(), dir.as_fd(), stdin, stdout, stderr];
-        match ask(machine, &request, &files, &further, deadline) {
+        match ask(address, &request, &files, &further, deadline) {
             Ok(outcome) => return outcome,
             // A platform hangs up when it is crowded, and when it stops.
             Err(error) if channel::is_hang_up(&error) => std::thread::sleep(RETRY_PAUSE),
-            Err(error) => return Err(explain(machine, error)),
+            Err(error) => return Err(explain(address.machine, error)),
         }
     }
 }
 
 /// Whether the platform of `machine` runs here, and answers. It gives its signer floor, or else zero.
 pub fn ping(machine: PublicKey, timeout: Duration) -> Result<u32, LaunchError> {
-    let answer = knock(machine, Instant::now() + timeout);
+    let answer = knock(machine.into(), Instant::now() + timeout);
     answer.map(|(floor, _)| floor).map_err(|error| explain(machine, error))
 }
 
 fn explain(machine: PublicKey, error: io::Error) -> LaunchError {
     match error.kind() {
-        ErrorKind::ConnectionRefused => LaunchError::NoPlatform(machine),
+        ErrorKind::ConnectionRefused | ErrorKind::NotFound => LaunchError::NoPlatform(machine),
         ErrorKind::WouldBlock => LaunchError::NoAnswer(machine),
         _ => error.into(),
     }
 }
 
 /// The signer floor, and whether its shims report.
-fn knock(machine: PublicKey, deadline: Instant) -> io::Result<(u32, bool)> {
-    let platform = connect(machine, deadline)?;
+fn knock(address: PlatformAddress, deadline: Instant) -> io::Result<(u32, bool)> {
+    let platform = connect(address, deadline)?;
     platform.shutdown(Shutdown::Write)?;
     let (SignerFloor(floor), []) = match channel::receive(&platform) {
         Err(why) if channel::is_hang_up(&why) => return Ok((0, false)),
@@ -99,7 +104,7 @@ fn knock(machine: PublicKey, deadline: Instant) -> io::Result<(u32, bool)> {
 }
 
 fn ask(
-    machine: PublicKey,
+    address: PlatformAddress,
     request: &LaunchRequest,
     files: &[BorrowedFd],
     further: &[File],
@@ -107,8 +112,8 @@ fn ask(
 ) -> io::Result<Result<Running, LaunchError>> {
     // Files that wait in a stopped platform's queue stay open, and whoever reads our output would
     // wait for its end. So first see that the platform runs.
-    let (_, shim_reports) = knock(machine, deadline)?;
-    let platform = connect(machine, deadline)?;
+    let (_, shim_reports) = knock(address, deadline)?;
+    let platform = connect(address, deadline)?;
     channel::send(&platform, request, files)?;
     FurtherFile::send_all(&platform, further)?;
     let pid = match channel::receive(&platform)? {
@@ -117,11 +122,18 @@ fn ask(
     };
     let (ProcessHandle, [handle]) = channel::receive(&platform)?;
     platform.set_read_timeout(Some(EXIT_STATUS_TIMEOUT))?;
-    Ok(Ok(Running { pid, handle, platform, shim_reports, end: OnceLock::new() }))
+    Ok(Ok(Running {
+        pid,
+        handle,
+        platform,
+        shim_reports,
+        sending: Mutex::default(),
+        end: OnceLock::new(),
+    }))
 }
 
 /// Past the deadline, this and each use of the socket fail with [`ErrorKind::WouldBlock`].
-fn connect(machine: PublicKey, deadline: Instant) -> io::Result<UnixStream> {
+fn connect(address: PlatformAddress, deadline: Instant) -> io::Result<UnixStream> {
     let left = deadline.saturating_duration_since(Instant::now());
     if left.is_zero() {
         return Err(ErrorKind::WouldBlock.into());
@@ -131,14 +143,7 @@ fn connect(machine: PublicKey, deadline: Instant) -> io::Result<UnixStream> {
     // The limit on sending also covers the wait for room in the platform's queue.
     platform.set_write_timeout(Some(left))?;
     platform.set_read_timeout(Some(left))?;
-    let address = SocketAddrUnix::new_abstract_name(address(machine).as_bytes())?;
-    rustix::io::retry_on_intr(|| rustix::net::connect(&platform, &address))?;
-    // Anyone can take an abstract address, and we are about to hand over our files.
-    let user = rustix::net::sockopt::socket_peercred(&platform)?.uid;
-    if !user.is_root() && user != geteuid() {
-        let why = format!("the platform's address is held by another user ({})", user.as_raw());
-        return Err(io::Error::other(why));
-    }
+    address.connect(&platform)?;
     Ok(platform)
 }
 
@@ -149,6 +154,8 @@ pub struct Running {
     handle: OwnedFd,
     platform: UnixStream,
     shim_reports: bool,
+    /// A message takes two writes, and a shim ends its enclave at one that it cannot read.
+    sending: Mutex<()>,
     end: OnceLock<EnclaveEnd>,
 }
 
@@ -159,6 +166,7 @@ struct EnclaveEnd {
 }
 
 impl Running {
+    /// In the platform's PID namespace.
     pub fn pid(&self) -> u32 {
         self.pid
     }
@@ -186,11 +194,16 @@ impl Running {
 
     /// None if the enclave has ended, or its shim does not say.
     pub fn report(&self) -> Option<LaunchReport> {
-        let (answers, its_end) = self.shim_reports.then(UnixStream::pair)?.ok()?;
-        answers.set_read_timeout(Some(EXIT_STATUS_TIMEOUT)).ok()?;
-        channel::send(&self.platform, &ReportWanted, &[its_end.as_fd()]).ok()?;
-        drop(its_end);
-        channel::receive(&answers).ok().map(|(report, [])| report)
+        self.shim_reports.then(|| self.ask_shim(HostWish::Report))?.ok()
+    }
+
+    fn ask_shim(&self, wish: HostWish) -> io::Result<LaunchReport> {
+        let (answers, its_end) = UnixStream::pair()?;
+        answers.set_read_timeout(Some(EXIT_STATUS_TIMEOUT))?;
+        let turn = self.sending.lock().expect("sending does not panic");
+        channel::send(&self.platform, &wish, &[its_end.as_fd()])?;
+        drop((its_end, turn));
+        channel::receive(&answers).map(|(report, [])| report)
     }
 
     fn end(&self) -> io::Result<EnclaveEnd> {
@@ -211,29 +224,33 @@ impl Running {
     }
 
     pub fn kill(&self) -> io::Result<()> {
-        self.signal(Signal::KILL)
+        self.signal(EnclaveSignal::Kill)
     }
 
     pub fn terminate(&self) -> io::Result<()> {
-        self.signal(Signal::TERM)
+        self.signal(EnclaveSignal::Terminate)
     }
 
     pub fn interrupt(&self) -> io::Result<()> {
-        self.signal(Signal::INT)
+        self.signal(EnclaveSignal::Interrupt)
     }
 
     pub fn pause(&self) -> io::Result<()> {
-        self.signal(Signal::STOP)
+        self.signal(EnclaveSignal::Pause)
     }
 
     pub fn resume(&self) -> io::Result<()> {
-        self.signal(Signal::CONT)
+        self.signal(EnclaveSignal::Resume)
     }
 
-    /// Signalling an enclave that has exited does nothing.
-    fn signal(&self, signal: Signal) -> io::Result<()> {
-        match pidfd_send_signal(&self.handle, signal) {
-            Err(Errno::SRCH) => Ok(()),
+    fn signal(&self, signal: EnclaveSignal) -> io::Result<()> {
+        match signal.send(&self.handle) {
+            // The enclave is outside this PID namespace; see pidfd_send_signal(2).
+            Err(Errno::INVAL) => match self.ask_shim(HostWish::Signal(signal)) {
+                // A shim takes its enclave with it.
+                Err(why) if channel::is_hang_up(&why) => Ok(()),
+                answer => answer.map(drop),
+            },
             sent => Ok(sent?),
         }
     }
@@ -264,7 +281,7 @@ mod tests {
     #[test]
     fn a_platform_that_takes_over_gets_the_whole_image_that_another_had_read() {
         let (machine, scratch) = (PublicKey(Hash::random().0), tempfile::tempdir().unwrap());
-        let name = SocketAddr::from_abstract_name(address(machine)).unwrap();
+        let name = SocketAddr::from_abstract_name(crate::address::abstract_name(machine)).unwrap();
         let listener = UnixListener::bind_addr(&name).unwrap();
         // The first hangs up, and the second refuses with what it has read.
         let platforms = std::thread::spawn(move || {

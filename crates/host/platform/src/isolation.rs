@@ -5,7 +5,6 @@ use crate::filter::CallFilter;
 use crate::public_etc::PublicEtc;
 use crate::sys::{self, PreExecStep};
 use crate::{image, sandbox};
-use rustix::net::sockopt::socket_peercred;
 use rustix::process::{Gid, Pid, Uid, geteuid, getpid};
 use rustix::thread::{CapabilitySet, capabilities};
 use serde::{Deserialize, Serialize};
@@ -72,7 +71,7 @@ impl Isolation {
         dir: &OwnedFd,
         is_confined: bool,
     ) -> io::Result<()> {
-        let caller = socket_peercred(host)?;
+        let caller = sys::peer(host)?;
         if self == Self::Landlock {
             if caller.uid != geteuid() && !caller.uid.is_root() {
                 return Err(io::Error::other("only a platform run by root serves other users"));

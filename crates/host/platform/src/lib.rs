@@ -4,6 +4,7 @@
 //! starts exactly those bytes and hands the new process its credentials over a private socket. The
 //! operating system keeps the host from both of them; see [`Isolation`].
 
+mod address;
 mod admission;
 mod client;
 mod filter;
@@ -19,6 +20,7 @@ pub mod shim;
 #[allow(unsafe_code)]
 mod sys;
 
+pub use address::PlatformAddress;
 pub use client::{LaunchSpec, Running, launch, ping};
 pub use image::{MAX_IMAGE, Measurer, OWN_IMAGE, measure};
 pub use isolation::{Isolation, host_command, host_command_under, tied_command};
@@ -26,4 +28,4 @@ pub use messages::{LaunchError, LaunchReport, LaunchRequest};
 pub use secrets::{MachineSecrets, PlatformRoot};
 pub use server::Server;
 pub use shim::OnExit;
-pub use sys::ignore_stray_signals;
+pub use sys::{SocketPeer, ignore_stray_signals, peer};

@@ -1,5 +1,7 @@
 //! What a host and its platform say to each other. Each connection carries one launch.
 
+use rustix::io::Errno;
+use rustix::process::{Signal, pidfd_send_signal};
 use serde::{Deserialize, Deserializer, Serialize};
 use std::fs::File;
 use std::io;
@@ -7,11 +9,6 @@ use std::os::fd::AsFd;
 use tallyguard_enclave::channel;
 use tallyguard_protocol::ids::{Hash, PublicKey};
 use tallyguard_protocol::manifest::{MAX_FILES, SignedManifest};
-
-/// An abstract address has no path to be too long, hidden in a private directory, or left behind.
-pub fn address(machine: PublicKey) -> String {
-    format!("tallyguard/platform/{machine}")
-}
 
 /// Comes with five open files: the image, the directory and the three standard streams.
 /// One `FurtherFile` follows for each file that the manifest names.
@@ -47,8 +44,46 @@ pub struct SignerFloor(pub u32);
 pub struct ShimsReport;
 
 /// From a host to its enclave's shim. Comes with a socket for the [`LaunchReport`].
-#[derive(Debug, Serialize, Deserialize)]
-pub struct ReportWanted;
+#[derive(Debug, Serialize)]
+#[serde(untagged)]
+pub enum HostWish {
+    /// It is an empty message, and the only one that shims up to release 0.6 take.
+    Report,
+    /// A host cannot itself signal a process outside its own PID namespace.
+    Signal(EnclaveSignal),
+}
+
+impl<'de> Deserialize<'de> for HostWish {
+    fn deserialize<D: Deserializer<'de>>(message: D) -> Result<Self, D::Error> {
+        Ok(EnclaveSignal::deserialize(message).map_or(Self::Report, Self::Signal))
+    }
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub enum EnclaveSignal {
+    Kill,
+    Terminate,
+    Interrupt,
+    Pause,
+    Resume,
+}
+
+impl EnclaveSignal {
+    /// Signalling an enclave that has exited does nothing.
+    pub fn send(self, process: impl AsFd) -> rustix::io::Result<()> {
+        let signal = match self {
+            Self::Kill => Signal::KILL,
+            Self::Terminate => Signal::TERM,
+            Self::Interrupt => Signal::INT,
+            Self::Pause => Signal::STOP,
+            Self::Resume => Signal::CONT,
+        };
+        match pidfd_send_signal(process, signal) {
+            Err(Errno::SRCH) => Ok(()),
+            sent => sent,
+        }
+    }
+}
 
 /// How far an enclave has come.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

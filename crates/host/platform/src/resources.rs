@@ -4,7 +4,6 @@
 //! process that connected has gone, the enclave keeps the share of the platform, as a node does.
 
 use crate::sys::{self, PreExecStep};
-use rustix::net::sockopt::socket_peercred;
 use rustix::process::{Resource, Rlimit, getpriority_process};
 use rustix::thread::sched_getaffinity;
 use std::fs::{self, File};
@@ -42,16 +41,17 @@ pub(crate) struct Inheritance(PipeReader);
 impl Inheritance {
     /// Fails if the host's process or cgroups are out of this platform's reach.
     pub fn arrange(enclave: &mut Command, host: &UnixStream) -> io::Result<Self> {
-        let caller = socket_peercred(host)?;
+        let caller = sys::peer(host)?;
+        let pid = caller.pid.ok_or_else(|| io::Error::other("the host is out of sight"))?;
         // The id may have passed to another process. The open folder cannot.
-        let process = File::open(format!("/proc/{}", caller.pid.as_raw_pid()))?;
+        let process = File::open(format!("/proc/{}", pid.as_raw_pid()))?;
         if process.metadata()?.uid() != caller.uid.as_raw() {
             return Err(io::Error::other("the host has gone"));
         }
         let read = |name| read_text(&format!("/proc/self/fd/{}/{name}", process.as_raw_fd()));
         let share = PreExecStep::Share {
-            cores: sched_getaffinity(Some(caller.pid))?,
-            nice: getpriority_process(Some(caller.pid))?,
+            cores: sched_getaffinity(Some(pid))?,
+            nice: getpriority_process(Some(pid))?,
             limits: limits(&read("limits")?),
         };
         let (failures, on_failure) = io::pipe()?;

@@ -1,21 +1,20 @@
 //! The platform process: it checks each launch, has a shim start it, and hands it its credentials.
 
+use crate::address::{listen, listen_in};
 use crate::admission::{Doorway, Place};
 use crate::image::Images;
 use crate::isolation::Isolation;
 use crate::messages::{
-    FurtherFile, LaunchError, LaunchReply, LaunchRequest, ShimsReport, SignerFloor, address,
+    FurtherFile, LaunchError, LaunchReply, LaunchRequest, ShimsReport, SignerFloor,
 };
-use crate::sandbox;
 use crate::secrets::MachineSecrets;
 use crate::shim::{OnExit, Shim, ShimJob};
-use rustix::net::sockopt::socket_peercred;
+use crate::{sandbox, sys};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,7 +34,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// One machine's platform.
 pub struct Server {
-    listener: UnixListener,
+    listeners: Vec<UnixListener>,
     isolation: Isolation,
     /// Where the secrets were read from, with no links in it.
     secrets_path: PathBuf,
@@ -67,7 +66,7 @@ impl Server {
         let maximum = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
         Ok(Self {
-            listener: listen(&SocketAddr::from_abstract_name(address(secrets.machine()))?)?,
+            listeners: vec![listen(secrets.machine())?],
             isolation,
             secrets_path,
             authority: secrets.authority.clone(),
@@ -84,6 +83,11 @@ impl Server {
         Self { signer_floor: signer_floor.max(self.signer_floor), ..self }
     }
 
+    /// Also listens on a socket in `dir`, for hosts in other network namespaces.
+    pub fn listen_in(&mut self, dir: &Path) -> io::Result<()> {
+        listen_in(dir, self.machine()).map(|listener| self.listeners.push(listener))
+    }
+
     pub fn machine(&self) -> PublicKey {
         self.machine.key.public()
     }
@@ -93,14 +97,23 @@ impl Server {
     }
 
     pub fn serve(self, on_exit: OnExit) -> ! {
-        let (server, mut admission) = (Arc::new(self), Doorway::default());
+        let server = Arc::new(self);
+        for number in 1..server.listeners.len() {
+            let server = server.clone();
+            std::thread::spawn(move || server.take_launches(number, on_exit));
+        }
+        server.take_launches(0, on_exit)
+    }
+
+    fn take_launches(self: Arc<Self>, listener: usize, on_exit: OnExit) -> ! {
+        let mut admission = Doorway::default();
         loop {
-            let taken = server.listener.accept().and_then(|(host, _)| {
-                let place = match admission.admit(socket_peercred(&host)?.uid, host) {
+            let taken = self.listeners[listener].accept().and_then(|(host, _)| {
+                let place = match admission.admit(sys::peer(&host)?.uid, host) {
                     Ok(place) => place,
                     Err(refused) => return crate::shim::discard(refused),
                 };
-                let server = server.clone();
+                let server = self.clone();
                 let attend = move || {
                     if let Err(error) = server.attend(place, on_exit) {
                         tracing::debug!(%error, "a launch was cut off");
@@ -203,19 +216,6 @@ impl Server {
             other => other,
         })
     }
-}
-
-/// A platform that was just killed keeps its address until its last thread has gone.
-fn listen(address: &SocketAddr) -> io::Result<UnixListener> {
-    for _ in 0..100 {
-        match UnixListener::bind_addr(address) {
-            Err(error) if error.kind() == io::ErrorKind::AddrInUse => {
-                std::thread::sleep(Duration::from_millis(10));
-            }
-            bound => return bound,
-        }
-    }
-    UnixListener::bind_addr(address)
 }
 
 impl Approved {

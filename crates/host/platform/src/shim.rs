@@ -5,7 +5,7 @@
 
 use crate::isolation::Isolation;
 use crate::messages::{
-    Exited, FurtherFile, LastReport, LaunchReply, LaunchReport, ProcessHandle, ReportWanted,
+    Exited, FurtherFile, HostWish, LastReport, LaunchReply, LaunchReport, ProcessHandle,
 };
 use crate::public_etc::PublicEtc;
 use crate::resources::Inheritance;
@@ -223,7 +223,10 @@ fn watch(enclave: &Spawned, host: &UnixStream, stages: &OwnedFd) -> io::Result<(
         if watched[0].revents().is_empty() {
             return Ok(());
         }
-        let Ok((ReportWanted, [asker])) = channel::receive(host) else { return Ok(()) };
+        let Ok((wish, [asker])) = channel::receive(host) else { return Ok(()) };
+        if let HostWish::Signal(signal) = wish {
+            signal.send(&handle)?;
+        }
         // No socket that a host chooses may keep this process from its watch.
         rustix::io::ioctl_fionbio(&asker, true)?;
         channel::send(asker, &enclave.report(stages)?, &[]).ok();

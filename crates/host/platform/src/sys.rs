@@ -4,7 +4,7 @@
 //! that were built before the fork, and nothing else.
 
 use crate::filter::CallFilter;
-use rustix::process::{Gid, Resource, Rlimit, Signal, Uid, getrlimit, setrlimit};
+use rustix::process::{Gid, Pid, Resource, Rlimit, Signal, Uid, getrlimit, setrlimit};
 use rustix::thread::{self, CapabilitiesSecureBits, CapabilitySet, CapabilitySets, CpuSet};
 use std::fs::File;
 use std::io;
@@ -46,7 +46,7 @@ pub enum PreExecStep {
     /// Of the other steps, only `DieWith` can follow it.
     Filter(CallFilter),
     /// Dies with the thread that spawned it. `Become` undoes this, so it comes later.
-    DieWith(rustix::process::Pid),
+    DieWith(Pid),
     /// Has the kernel kill its process group when either socket of this pair is closed. Unlike
     /// `DieWith`, this outlasts a change of user, and covers its children. It comes after
     /// `NewSession`, and before `Become`, since the signal is sent with the rights that it has now.
@@ -180,6 +180,32 @@ pub fn ignore_stray_signals(except: &[libc::c_int]) -> io::Result<()> {
 pub fn unshare_mounts() -> rustix::io::Result<()> {
     // SAFETY: the threads still share their open files.
     unsafe { thread::unshare_unsafe(thread::UnshareFlags::NEWNS) }
+}
+
+/// Whoever is at the other end of a socket.
+pub struct SocketPeer {
+    /// None if it is outside this process's PID namespace.
+    pub pid: Option<Pid>,
+    pub uid: Uid,
+    pub gid: Gid,
+}
+
+/// The kernel gives 0 for a process that is out of sight, which the same call in `rustix` cannot hold.
+pub fn peer(socket: &UnixStream) -> io::Result<SocketPeer> {
+    let mut peer = libc::ucred { pid: 0, uid: 0, gid: 0 };
+    let mut bytes = size_of_val(&peer) as libc::socklen_t;
+    let (socket, into) = (socket.as_raw_fd(), (&raw mut peer).cast());
+    // SAFETY: the kernel writes at most `bytes` bytes to `into`, which holds that many.
+    if unsafe { libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_PEERCRED, into, &mut bytes) }
+        != 0
+    {
+        return Err(io::Error::last_os_error());
+    }
+    Ok(SocketPeer {
+        pid: Pid::from_raw(peer.pid),
+        uid: Uid::from_raw(peer.uid),
+        gid: Gid::from_raw(peer.gid),
+    })
 }
 
 /// The supplementary groups of whoever connected.

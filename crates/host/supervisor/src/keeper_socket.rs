@@ -1,6 +1,6 @@
 //! Where a node's supervisor finds its keeper's. Each connection starts with a [`KeeperOrder`].
 
-use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, socket_with, sockopt};
+use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, socket_with};
 use std::io::{self, ErrorKind};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
@@ -125,7 +125,7 @@ impl KeeperSocket {
 
 /// Anyone can reach an abstract address, and no other user may end a parked member.
 pub(crate) fn check_user(other: UnixStream) -> io::Result<UnixStream> {
-    let (theirs, ours) = (sockopt::socket_peercred(&other)?.uid, rustix::process::geteuid());
+    let (theirs, ours) = (tallyguard_platform::peer(&other)?.uid, rustix::process::geteuid());
     if theirs == ours || theirs.is_root() {
         return Ok(other);
     }

@@ -5,7 +5,7 @@ mod name;
 mod promote;
 mod versions;
 
-use crate::args::{MachineArg, MeshArg, SignerArg, TimeoutArg};
+use crate::args::{MachineArg, MeshArg, PlatformArg, SignerArg, TimeoutArg};
 use crate::failure::Failure;
 use crate::launcher::Launcher;
 use crate::output::OutputMode;
@@ -67,6 +67,8 @@ struct Verify {
     manifest: Option<PathBuf>,
     #[command(flatten)]
     machine: MachineArg,
+    #[command(flatten)]
+    platform: PlatformArg,
     #[command(flatten)]
     signer: SignerArg,
 }
@@ -137,7 +139,7 @@ fn verify(
     let unreadable =
         |why| Failure::usage(format!("cannot read the directory {:?}: {why}", args.disk));
     args.disk.read_dir().map_err(unreadable)?;
-    let launcher = Launcher::new(mesh, &args.machine, timeout)?;
+    let launcher = Launcher::new(mesh, &args.machine, timeout)?.through(&args.platform);
     let manifest = verifier(mesh, args, timeout)?;
     let ((no_input, _), (answer, its_stdout), stderr) = (io::pipe()?, io::pipe()?, io::stderr());
     let stdio = [no_input.as_fd(), its_stdout.as_fd(), stderr.as_fd()];

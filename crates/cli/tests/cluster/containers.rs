@@ -1,0 +1,71 @@
+//! `run` in a container, with its own users, processes, mounts and network.
+
+use crate::support::{
+    BINARY, Mesh, Process, Program, Signal, descendants, eventually, freeze, is_alive, run, signal,
+};
+use std::fs;
+use std::process::Command;
+use tallyguard_platform::tied_command;
+
+fn container() -> Command {
+    let mut unshare = tied_command("unshare");
+    unshare.args(["--map-root-user", "--pid", "--net", "--mount-proc", "--kill-child"]);
+    unshare
+}
+
+/// None where no container can be made.
+fn mesh_with_sockets() -> Option<(Process, Mesh)> {
+    if run(container().arg("true")).code != Some(0) {
+        eprintln!("SKIPPED a test of a container: `unshare` cannot make one here");
+        return None;
+    }
+    let mesh = Mesh::empty();
+    fs::create_dir(mesh.scratch("sockets")).unwrap();
+    let mut dev = mesh.dev_command(&["--nodes=3"]);
+    dev.env("TALLYGUARD_PLATFORM_DIR", mesh.scratch("sockets"));
+    Some((Process::spawn(&mut dev).expect_ready(), mesh))
+}
+
+/// The container sees the volume's directory under a name that the platform does not.
+fn kv_in_a_container(mesh: &Mesh, flags: &[&str]) -> Process {
+    let script = r#"mkdir -p disk inside && mount --bind disk inside && exec "$@""#;
+    let mut command = container();
+    command.current_dir(mesh.scratch("")).args(["sh", "-c", script, "sh", BINARY]);
+    command.args(["run", "kv", "--volume=a", "--disk=inside", "--timeout=60", "--mesh"]);
+    Process::spawn(command.arg(&mesh.dir).args(flags))
+}
+
+#[test]
+fn a_program_in_a_container_keeps_its_volume_through_the_platforms_socket() {
+    let Some((_dev, mesh)) = mesh_with_sockets() else { return };
+    Program::of(kv_in_a_container(&mesh, &[])).refused("unavailable", 3);
+    let mut kv = Program::of(kv_in_a_container(&mesh, &["--platform-dir=sockets"])).booted();
+    kv.put("key", "inside");
+    assert_eq!(kv.finish(), Some(0));
+    assert_eq!(mesh.kv("a", &mesh.scratch("disk")).booted().get("key").unwrap(), "inside");
+}
+
+#[test]
+fn its_stop_reaches_the_enclave_and_so_does_the_end_of_the_container() {
+    let Some((_dev, mesh)) = mesh_with_sockets() else { return };
+    let launch = |flags: &[&str]| {
+        let container = kv_in_a_container(&mesh, &[&["--platform-dir=sockets"], flags].concat());
+        let (unshare, kv) = (container.pid(), Program::of(container).booted());
+        (descendants(unshare)[0], kv.pid(), kv)
+    };
+    let await_end = |pid| eventually("it ends", || (!is_alive(pid)).then_some(()));
+
+    // Only a stop that is passed on can end it in time.
+    let (host, enclave, _kv) = launch(&["--stop-timeout=3600"]);
+    signal(host, Signal::TERM);
+    [enclave, host].into_iter().for_each(await_end);
+
+    let (host, enclave, _kv) = launch(&["--stop-timeout=0.1"]);
+    freeze(enclave);
+    signal(host, Signal::TERM);
+    [enclave, host].into_iter().for_each(await_end);
+
+    let (host, enclave, _kv) = launch(&[]);
+    signal(host, Signal::KILL);
+    await_end(enclave);
+}
