@@ -95,6 +95,7 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z20](Z20-devs-hint-raised-an-alarm.md) | The command that `dev` suggested raised an alarm after the README's. | fixed | `the_command_that_dev_suggests_works_after_the_readmes` |
 | [Z100](Z100-an-interrupted-attack-went-on.md) | An interrupted `attack` went on while its files were removed, and exited 1. | fixed | `it_stops_before_its_files_go_however_often_it_is_signalled` |
 | [Z101](Z101-a-test-assumed-which-seat-starts-a-successor.md) | A test assumed which seat starts a successor. | fixed, in the test | `seats_that_claim_a_majority_and_give_no_proof_get_only_the_timeout` |
+| [Z102](Z102-a-test-took-a-crowded-platforms-refusal-for-a-fault.md) | A test took a crowded platform's refusal for a fault. | fixed, in the test | `half_sent_requests_cost_a_platform_little_and_keep_no_launch_out` |
 | [K101](K101-a-recovery-from-old-logs.md), [A08](A08-log-cut-short.md), [A17](A17-an-abandoned-founding-is-finished.md), [K03](K03-verdicts-counted-only-the-configs-seats.md), [K30](K30-giving-up-a-cell-forgot-its-revocations.md), [K104](K104-a-revocation-missed-a-cell-that-old-tools-moved-to.md), [K105](K105-a-given-up-cell-gave-a-name-a-second-volume.md), [F62](F62-a-withdrawn-revocation-blocks-a-recovery.md), [X113](X113-an-older-sqlite-added-other-digits-to-an-image.md), [A12](A12-fenced-write-stopped-a-loader.md) | Each needs a fact that no surviving party has, a compromised cell, or a wrong word from the operator. | limits | [The page of limits](../../docs/understand/limits.md) names them. |
 
 ## The work on 0.6

@@ -4,6 +4,7 @@ use crate::support::rehearsal::Rehearsal;
 use crate::support::{Signal, descendants, eventually, is_alive, signal};
 use serde_json::Value;
 use std::fs;
+use std::io::ErrorKind::{BrokenPipe, ConnectionReset};
 use std::io::Write;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixStream};
@@ -119,12 +120,15 @@ fn half_sent_requests_cost_a_platform_little_and_keep_no_launch_out() {
     let machine = MeshDir::open(&operator.path("mesh")).unwrap().machine("host-1").unwrap();
     let address = SocketAddr::from_abstract_name(format!("tallyguard/platform/{machine}")).unwrap();
     let half = [&(1_u32 << 20).to_le_bytes()[..], &[1; 600 << 10]].concat();
-    let half_send = |_| {
+    // The platform refuses a host until the request that it has cut to make room has ended.
+    let half_send = || {
         let mut host = UnixStream::connect_addr(&address).unwrap();
-        host.write_all(&half).unwrap();
-        host
+        match host.write_all(&half) {
+            Err(error) if matches!(error.kind(), BrokenPipe | ConnectionReset) => None,
+            sent => Some(sent.map(|()| host).unwrap()),
+        }
     };
-    let _open: Vec<UnixStream> = (0..500).map(half_send).collect();
+    let _open = Vec::from_iter((0..500).map(|_| eventually("it takes a request", half_send)));
     operator.shell("kv host-1 account-1");
 
     let status = format!("/proc/{}/status", pid_of(&operator, "host-1/platform"));
