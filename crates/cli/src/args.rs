@@ -33,6 +33,11 @@ pub struct TimeoutArg {
     pub timeout: Duration,
 }
 
+pub fn name_and_value(text: &str) -> Result<(String, String), &'static str> {
+    let pair = text.split_once('=').filter(|(name, _)| !name.is_empty());
+    pair.map(|(name, value)| (name.into(), value.into())).ok_or("write it as NAME=VALUE")
+}
+
 /// A positive number of seconds, up to a day.
 pub fn seconds(text: &str) -> Result<Duration, String> {
     match text.parse::<f64>() {

@@ -23,6 +23,7 @@ pub fn entry() -> Option<fn() -> ExitCode> {
                 .or(controls::entry(name))
                 .or(test_node::entry(name).inspect(|_| crate::aborts::stop_the_node_in_order())),
         },
+        [first, name, ..] if first == "enclave" && name == "mount" => Some(tallyguard_mount::main),
         [first, name, ..] if first == "enclave" => tallyguard_samples::sample(name.to_str()?),
         _ => None,
     }

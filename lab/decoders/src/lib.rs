@@ -59,6 +59,7 @@ pub const TARGETS: &[Target] = &[
     program::PROGRAM_SETTINGS,
     servers::TIME_ANSWER,
     servers::CHANNEL_QUOTE,
+    servers::GATE_OPENING,
     operator::DOCUMENT,
     operator::CONFIG,
     operator::VOLUME_LIST,

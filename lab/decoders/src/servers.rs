@@ -1,4 +1,4 @@
-//! What comes back from a time server, and from a server that is yet to prove itself.
+//! What comes back from a time server, and from either end of a channel that is yet to prove itself.
 
 use crate::Target;
 use crate::fixture::FIXTURE;
@@ -48,4 +48,14 @@ pub const CHANNEL_QUOTE: Target = Target {
         let said = Trust::in_any_program(FIXTURE.authority().clone()).verify(&quote);
         said.inspect(|said| assert_eq!(**said, genuine_quote(), "a forged quote passed")).is_ok()
     },
+};
+
+pub const GATE_OPENING: Target = Target {
+    name: "gate_opening",
+    samples: || {
+        ["CONNECT /ports/6379", "GET /output"]
+            .map(|it| format!("{it} HTTP/1.0\r\n\r\n").into())
+            .into()
+    },
+    feed: |bytes| tallyguard_gate::parse_opening(bytes).is_some(),
 };

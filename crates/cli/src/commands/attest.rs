@@ -42,11 +42,7 @@ struct AttestReport {
 pub fn run(args: Args, output: OutputMode) -> Result<()> {
     args.trust.require_names()?;
     let trust = args.trust.load()?;
-    let server = attest(&args.url, &trust, args.timeout.timeout).map_err(|why| match why {
-        ChannelError::BadArgument(_) => Failure::usage(why).into(),
-        ChannelError::NoQuote(_) => Failure::new(why.code(), why).into(),
-        _ => anyhow::Error::new(why),
-    })?;
+    let server = attest(&args.url, &trust, args.timeout.timeout).map_err(explain)?;
     let (pin, certificate) = (server.pin.to_string(), server.certificate_pem());
     for (path, text) in [(&args.certificate, &certificate), (&args.pin, &format!("{pin}\n"))] {
         path.iter().try_for_each(|path| replace_file(path, text.as_bytes(), false))?;
@@ -54,6 +50,14 @@ pub fn run(args: Args, output: OutputMode) -> Result<()> {
     let report =
         AttestReport { ok: true, pin, certificate, launch: LaunchFacts::of(&server.quote.token)? };
     Ok(output.print(&report, &report)?)
+}
+
+pub fn explain(why: ChannelError) -> anyhow::Error {
+    match why {
+        ChannelError::BadArgument(_) => Failure::usage(why).into(),
+        ChannelError::NoQuote(_) => Failure::new(why.code(), why).into(),
+        _ => anyhow::Error::new(why),
+    }
 }
 
 impl fmt::Display for AttestReport {

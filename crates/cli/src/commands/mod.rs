@@ -19,6 +19,7 @@ mod order;
 mod pack;
 mod placement;
 mod proof;
+mod proxy;
 mod recover;
 mod relay;
 mod rollout;
@@ -47,6 +48,7 @@ pub enum CliCommand {
     Events(events::Args),
     Volume(volume::Args),
     Attest(attest::Args),
+    Proxy(proxy::Args),
     Proof(proof::Args),
     Root(root::Args),
     Machine(machine::Args),
@@ -91,6 +93,7 @@ impl CliCommand {
             Self::Events(args) => events::run(args, output),
             Self::Volume(args) => volume::run(args, output),
             Self::Attest(args) => attest::run(args, output),
+            Self::Proxy(args) => proxy::run(args, output),
             Self::Proof(args) => proof::run(args, output),
             Self::Root(args) => root::run(args, output),
             Self::Machine(args) => machine::run(args, output),

@@ -1,9 +1,11 @@
 use super::run_copies;
 use crate::args::{CopiesArg, MachineArg, MeshArg, PlatformArg, seconds};
+use crate::dev_proxy::{DevMount, DevProxy};
 use crate::dev_time;
 use crate::failure::{self, Exit, Failure};
 use crate::launch_warnings;
 use crate::launcher::Launcher;
+use crate::mounting::MountFlags;
 use crate::output::OutputMode;
 use crate::stopping::{catch_stops, wait_passing_stops};
 use anyhow::{Context, Result, anyhow};
@@ -30,6 +32,8 @@ use tallyguard_sdk::enclave::Dir;
 #[derive(clap::Args)]
 pub struct Args {
     /// `kv`, `limiter`, `sql`, `vault`, or the path of your own program or pack, such as `./counter`.
+    ///
+    /// With --mount, any program, such as `redis-server`.
     #[arg(value_parser = ProgramArg::parse)]
     program: ProgramArg,
     /// A further file that the program runs, such as a script. Name it among the arguments too.
@@ -37,6 +41,11 @@ pub struct Args {
     /// With --manifest, give every file in the manifest's order, or none to use its paths.
     #[arg(long = "file", value_name = "FILE")]
     files: Vec<PathBuf>,
+    #[command(flatten)]
+    mount: MountFlags,
+    /// With --mount: print the program's output, which only a client may read, on standard error.
+    #[arg(long, requires = "directory")]
+    show_output: bool,
     #[command(flatten)]
     mesh: MeshArg,
     /// The volume to open. A `dev` mesh signs a manifest for it with its throwaway key.
@@ -77,7 +86,7 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = seconds)]
     stop_timeout: Duration,
     /// A setting for the program, such as `port=8080`. It is not signed. Repeat it for more.
-    #[arg(long = "set", value_name = "NAME=VALUE", value_parser = setting)]
+    #[arg(long = "set", value_name = "NAME=VALUE", value_parser = crate::args::name_and_value)]
     settings: Vec<(String, String)>,
     /// The program's arguments, for a `dev` mesh to sign. A manifest brings its own.
     #[arg(last = true, conflicts_with = "manifest")]
@@ -90,10 +99,11 @@ enum ProgramArg {
     Image(PathBuf),
 }
 
-pub fn run(args: Args, _: OutputMode) -> Result<()> {
+pub fn run(mut args: Args, _: OutputMode) -> Result<()> {
     // Whoever reads the program's lines also learns, in the same form, why there are none.
     let report = |error| Exit(failure::report(&error, OutputMode::new(true)));
-    let (stops, enclave) = launch(&args).map_err(report)?;
+    let mounted = pack_for_dev(&mut args).map_err(report)?;
+    let (_proxy, stops, enclave) = launch(&args, mounted).map_err(report)?;
     let wait = || Ok(wait_passing_stops(&enclave, stops, args.stop_timeout)?);
     let status = launch_warnings::while_waiting(&enclave, args.timeout, wait)?;
     if enclave.was_cut_short()? {
@@ -112,7 +122,32 @@ pub fn run(args: Args, _: OutputMode) -> Result<()> {
     }
 }
 
-fn launch(args: &Args) -> Result<(Signals, Running)> {
+/// With --mount, it puts a pack in the program's place.
+fn pack_for_dev(args: &mut Args) -> Result<Option<DevMount>> {
+    let usage = |why| Err(Failure::usage(why).into());
+    let program = match (&args.program, &args.mount.directory) {
+        (ProgramArg::Image(path), None) if !path.to_string_lossy().contains('/') => {
+            return usage("choose kv, limiter, sql or vault, or give a path with a `/` in it");
+        }
+        (_, None) => return Ok(None),
+        (ProgramArg::Sample(name), _) => Path::new(name),
+        (ProgramArg::Image(path), _) => path,
+    };
+    if args.manifest.is_some() || !Throwaway::is_in(&args.mesh.open()?.path) {
+        return usage(
+            "only a `dev` mesh packs as it launches; use `pack --mount`, sign the pack, and run \
+             that with --manifest and without --mount",
+        );
+    }
+    let mounted =
+        DevMount::pack(&args.mount, (program, &args.args, &args.files), args.show_output)?;
+    (args.program, args.args) = (ProgramArg::Image(mounted.path()), mounted.args());
+    args.files.clear();
+    mounted.add_settings(&mut args.settings);
+    Ok(Some(mounted))
+}
+
+fn launch(args: &Args, mounted: Option<DevMount>) -> Result<(Option<DevProxy>, Signals, Running)> {
     let mesh = args.mesh.open()?;
     let mut settings = args.settings.clone();
     settings.extend(args.standby.then(|| (HostSettings::STANDBY.into(), true.to_string())));
@@ -137,19 +172,18 @@ fn launch(args: &Args) -> Result<(Signals, Running)> {
     };
     let opened = PathBuf::from(format!("/proc/self/fd/{}", disk.as_fd().as_raw_fd()));
     let (stdin, stdout, stderr) = (io::stdin(), io::stdout(), io::stderr());
-    let stdio = [stdin.as_fd(), stdout.as_fd(), stderr.as_fd()];
+    let attach = |it: &DevMount| it.attach(&mesh.path, manifest.unverified(), args.timeout);
+    let (proxy, lines) = mounted.as_ref().map(attach).transpose()?.unzip();
+    let stdio = [stdin.as_fd(), lines.as_ref().map_or(stdout.as_fd(), AsFd::as_fd), stderr.as_fd()];
     let signed_paths = manifest.unverified().files().iter().map(|file| PathBuf::from(&file.name));
     let Invocation { image, mut files, .. } =
         Invocation::of(args.program.image(), &args.files, &[]);
     if args.files.is_empty() {
         files.extend(signed_paths.skip(files.len()));
     }
-    Ok((catch_stops()?, launcher.launch(&manifest, &image, &files, &opened, stdio)?))
-}
-
-fn setting(text: &str) -> Result<(String, String), &'static str> {
-    let pair = text.split_once('=').filter(|(name, _)| !name.is_empty());
-    pair.map(|(name, value)| (name.into(), value.into())).ok_or("write it as NAME=VALUE")
+    let stops = catch_stops()?;
+    let enclave = launcher.launch(&manifest, &image, &files, &opened, stdio)?;
+    Ok((proxy, stops, enclave))
 }
 
 /// Reads a manifest, which must agree with the command line.
@@ -191,11 +225,10 @@ fn sign(mesh: &MeshDir, args: &Args, volume: String) -> Result<SignedManifest> {
 }
 
 impl ProgramArg {
-    fn parse(text: &str) -> Result<Self, &'static str> {
+    fn parse(text: &str) -> Result<Self, std::convert::Infallible> {
         match tallyguard_samples::sample(text) {
             Some(_) => Ok(Self::Sample(text.into())),
-            None if text.contains('/') => Ok(Self::Image(text.into())),
-            None => Err("choose kv, limiter, sql or vault, or give a path with a `/` in it"),
+            None => Ok(Self::Image(text.into())),
         }
     }
 

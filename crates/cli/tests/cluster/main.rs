@@ -27,6 +27,7 @@ mod listing;
 mod margins;
 mod meshes;
 mod middleman;
+mod mount;
 mod node;
 mod parking;
 mod placement;

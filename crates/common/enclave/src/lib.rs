@@ -11,6 +11,7 @@
 
 pub mod channel;
 mod dir;
+pub mod enclosure;
 mod process;
 pub mod stand_in;
 

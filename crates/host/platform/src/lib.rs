@@ -7,6 +7,7 @@
 mod address;
 mod admission;
 mod client;
+mod enclosure;
 mod filter;
 mod image;
 mod isolation;

@@ -41,6 +41,19 @@ pub(crate) struct Inheritance(PipeReader);
 impl Inheritance {
     /// Fails if the host's process or cgroups are out of this platform's reach.
     pub fn arrange(enclave: &mut Command, host: &UnixStream) -> io::Result<Self> {
+        Self::arrange_with(enclave, host, limits)
+    }
+
+    /// Only the cgroups, the cores and the priority.
+    pub fn arrange_without_limits(child: &mut Command, host: &UnixStream) -> io::Result<Self> {
+        Self::arrange_with(child, host, |_| Vec::new())
+    }
+
+    fn arrange_with(
+        enclave: &mut Command,
+        host: &UnixStream,
+        limits: fn(&str) -> Vec<(Resource, Rlimit)>,
+    ) -> io::Result<Self> {
         let caller = sys::peer(host)?;
         let pid = caller.pid.ok_or_else(|| io::Error::other("the host is out of sight"))?;
         // The id may have passed to another process. The open folder cannot.

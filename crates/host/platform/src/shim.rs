@@ -3,6 +3,7 @@
 //! It ends the enclave when the host goes, and tells the host how the enclave exited. With those
 //! duties outside the platform, the platform can crash, stop or be upgraded while enclaves run on.
 
+use crate::enclosure::Enclosure;
 use crate::isolation::Isolation;
 use crate::messages::{
     Exited, FurtherFile, HostWish, LastReport, LaunchReply, LaunchReport, ProcessHandle,
@@ -144,14 +145,17 @@ fn run() -> io::Result<()> {
     let (host, stages) = (UnixStream::from(host), ManuallyDrop::new(stages));
     // However this process ends, these close, and that kills the enclave and its children.
     let tie: [UnixStream; 2] = UnixStream::pair()?.into();
-    let mut enclave = match spawn(&job, &host, files, further, &tie) {
-        Ok(enclave) => enclave,
+    let spawned = Enclosure::make_if_asked(&job, &host, &files[0], &further, &stages)
+        .and_then(|enclosure| Ok((spawn(&job, &host, files, further, &tie)?, enclosure)));
+    let (mut enclave, enclosure) = match spawned {
+        Ok(spawned) => spawned,
         Err(error) => return channel::send(&host, &LaunchReply::Err(error.into()), &[]),
     };
     let watched = watch(&enclave, &host, &stages);
     enclave.process.kill()?;
     drop(tie);
     let status = enclave.process.wait()?;
+    drop(enclosure);
     watched?;
     channel::send(&host, &Exited(status.into_raw()), &[])?;
     let report = has_handed_over()?.then_some(enclave.report(&stages)?);

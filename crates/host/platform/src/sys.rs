@@ -3,6 +3,8 @@
 //! The child of a fork may not allocate or lock. Each step here makes raw system calls on values
 //! that were built before the fork, and nothing else.
 
+pub mod namespaces;
+
 use crate::filter::CallFilter;
 use rustix::process::{Gid, Pid, Resource, Rlimit, Signal, Uid, getrlimit, setrlimit};
 use rustix::thread::{self, CapabilitiesSecureBits, CapabilitySet, CapabilitySets, CpuSet};

@@ -1,8 +1,10 @@
-//! How a pack is launched. Its first lines name its interpreter.
+//! How a pack is launched. A Python pack's first lines name its interpreter.
 
 use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
+use tallyguard_mount::{MountArgs, MountPlan};
+use tallyguard_platform::OWN_IMAGE;
 
 /// The flags keep Python from importing anything but the pack and its own standard library.
 const AFTER_INTERPRETER: &str = " -IS\n# A Tallyguard pack\n";
@@ -16,12 +18,16 @@ pub struct Invocation {
 }
 
 impl Invocation {
-    /// A pack becomes the first file of its interpreter. Any other `program` is the image itself.
+    /// A pack becomes the first file of its interpreter, or of this binary's file server if it has a
+    /// mounted directory. Any other `program` is the image itself.
     pub fn of(program: &Path, files: &[PathBuf], args: &[String]) -> Self {
-        let Some(image) = interpreter_of(program) else {
+        let (image, own_args) = if let Some(interpreter) = interpreter_of(program) {
+            (interpreter, ["-I", "-S", &program.to_string_lossy()].map(String::from).to_vec())
+        } else if program.is_file() && MountPlan::read(program).is_ok() {
+            (OWN_IMAGE.into(), MountArgs::prefix(program).to_vec())
+        } else {
             return Self { image: program.into(), files: files.into(), args: args.into() };
         };
-        let own_args = ["-I", "-S", &program.to_string_lossy()].map(String::from);
         Self { image, files: [&[program.into()], files].concat(), args: [&own_args, args].concat() }
     }
 }

@@ -2,6 +2,8 @@
 //!
 //! A pack is a zip file that Python can run. It holds the program as `files.zip`, and the code in
 //! this crate's `python/`, which shows those files to the program with no copy on any disk.
+//!
+//! [`pack_root`] makes the other kind of pack, for an unmodified program with a mounted directory.
 
 #![forbid(unsafe_code)]
 
@@ -12,9 +14,11 @@ mod interpreter;
 mod launch;
 mod libraries;
 mod parallel;
+mod root;
 mod wheels;
 
 pub use launch::Invocation;
+pub use root::{RootRecipe, pack_root};
 
 use anyhow::{Result, ensure};
 use interpreter::Interpreter;

@@ -43,6 +43,16 @@ impl SharedPort {
             .reserved()
     }
 
+    /// Like [`Self::bind`], for a process that serves on behalf of a launch on `volume`.
+    ///
+    /// # Errors
+    /// Those of [`Self::bind`].
+    pub fn bind_for(address: SocketAddr, volume: VolumeId) -> io::Result<Self> {
+        let (socket, is_fresh) = (bind_shared(address)?, address.port() == 0);
+        let reservation = Some(reserve(socket.local_addr()?, volume, is_fresh)?);
+        Ok(Self { socket, is_fresh, reservation })
+    }
+
     /// The volume is unknown until the program has entered its enclave.
     fn reserved(mut self) -> io::Result<Self> {
         if let (None, Some(&volume)) = (&self.reservation, VOLUME.get()) {

@@ -1,0 +1,78 @@
+//! The page on unmodified programs, run as a reader would paste it.
+
+use super::can_mount_with;
+use crate::support::{BINARY, Mesh, run};
+use std::path::Path;
+
+const PAGE: &str = include_str!("../../../../../docs/write/unmodified.md");
+
+fn blocks(heading: &str, language: &str) -> String {
+    let section = PAGE.split("\n## ").find(|it| it.lines().next() == Some(heading)).unwrap();
+    let opening = format!("\n```{language}\n");
+    let block = |rest: &str| format!("{}\n", rest.split_once("\n```").unwrap().0);
+    section.split(&opening).skip(1).map(block).collect()
+}
+
+/// In namespaces of its own, the page's ports are free, and nothing outlives it.
+fn rehearse(heading: &str, programs: &[&str]) {
+    if !can_mount_with(&[programs, &["ip"]].concat()) {
+        return;
+    }
+    let (scratch, mut shell) = (Mesh::empty(), tallyguard_platform::tied_command("timeout"));
+    let script = ["ip link set lo up\n", &blocks("Start a mesh", "sh"), &blocks(heading, "sh")];
+    let path = format!(
+        "{}:{}",
+        Path::new(BINARY).with_file_name("").display(),
+        std::env::var("PATH").unwrap()
+    );
+    shell.args([
+        "--signal=KILL",
+        "500",
+        "unshare",
+        "--net",
+        "--pid",
+        "--fork",
+        "--kill-child",
+        "--mount-proc",
+    ]);
+    shell.args(["bash", "-ec", &script.concat()]).current_dir(scratch.scratch(""));
+    shell
+        .env("PATH", path)
+        .env("TALLYGUARD_TIMEOUT", "120")
+        .env("GOCACHE", scratch.scratch("cache"));
+    let outcome = run(&mut shell).ok();
+    assert_eq!(outcome.stdout, blocks(heading, "text"), "{}", outcome.stderr);
+}
+
+#[test]
+fn redis() {
+    rehearse("Redis", &["redis-server", "redis-cli"]);
+}
+
+#[test]
+fn postgresql() {
+    rehearse("PostgreSQL", &["psql", "$(pg_config --bindir)/initdb"]);
+}
+
+#[test]
+fn go() {
+    rehearse("A service in Go", &["go", "curl"]);
+}
+
+#[test]
+fn node() {
+    rehearse("A service in Node", &["node", "curl"]);
+}
+
+#[test]
+fn production() {
+    rehearse("In production", &["redis-server", "redis-cli", "openssl"]);
+}
+
+#[test]
+fn every_heading_with_commands_is_rehearsed() {
+    for section in PAGE.split("\n## ").filter(|it| it.contains("\n```sh\n")) {
+        let heading = format!("{:?}", section.lines().next().unwrap());
+        assert!(include_str!("manual.rs").contains(&heading), "{heading}");
+    }
+}

@@ -1,0 +1,274 @@
+//! The file system's calls. They check no permissions, which the kernel has done.
+
+use crate::change::{FileCall, FileError, FileResult, malformed, require};
+use crate::contents::end_of;
+use crate::format::{
+    FileNode, FileOwner, InodeKind, InodeNumber, ListedName, OwnerNumber, ROOT, VERSION,
+};
+use crate::keys;
+use crate::names::NamePlace;
+use crate::staging::{Acks, CommitPace, Staging};
+use fuser::Errno;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::SystemTime;
+use tallyguard_sdk::{Error, KeyRange, Refusal, Volume};
+
+const SET_GROUP: u16 = 0o2000;
+
+/// A volume's files. What a call returns is unconfirmed: hold it until [`Acks`] releases it.
+///
+/// Dropping it is like a crash.
+pub struct FileSystem {
+    staging: Arc<Staging>,
+    /// Calls that change anything take turns.
+    turn: Mutex<()>,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct NewFile<'a> {
+    /// A directory's parent is filled in.
+    pub kind: InodeKind,
+    pub permissions: u16,
+    pub owner: FileOwner,
+    /// A symbolic link's target.
+    pub contents: &'a [u8],
+}
+
+/// What is None stays as it is.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct AttributeChanges {
+    pub size: Option<u64>,
+    pub permissions: Option<u16>,
+    pub user: Option<OwnerNumber>,
+    pub group: Option<OwnerNumber>,
+    pub accessed: Option<SystemTime>,
+    pub modified: Option<SystemTime>,
+}
+
+/// What a rename does if the new name is taken.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Replacing {
+    Replace,
+    Refuse,
+    /// The two names trade their inodes.
+    Exchange,
+}
+
+impl FileSystem {
+    /// Makes an empty volume a file system, or finishes the removals that a crash cut short.
+    ///
+    /// It refuses a volume that holds other keys, or a later format.
+    pub fn open(volume: Volume, pace: CommitPace) -> Result<Self, Error> {
+        let files = Self { staging: Staging::start(volume, pace)?, turn: Mutex::default() };
+        match files.change(format_or_check).and_then(|()| files.finish_removals()) {
+            Ok(()) => Ok(files),
+            Err(FileError::Ended(why)) => Err(why),
+            Err(FileError::Refused(_)) => Err(malformed()),
+        }
+    }
+
+    pub fn acks(&self) -> Acks {
+        Acks(self.staging.clone())
+    }
+
+    /// Has [`Acks::ended`] return, if it has not yet.
+    pub fn end(&self, why: Error) {
+        self.staging.end(why);
+    }
+
+    pub fn attributes(&self, number: InodeNumber) -> FileResult<FileNode> {
+        self.look().inode(number)
+    }
+
+    pub fn look_up(&self, place: NamePlace) -> FileResult<(InodeNumber, FileNode)> {
+        let look = self.look();
+        let number = look.found(place)?.number;
+        Ok((number, look.inode(number)?))
+    }
+
+    /// Without `.` and `..`, in no particular order.
+    pub fn list(&self, directory: InodeNumber) -> FileResult<Vec<ListedName>> {
+        let look = self.look();
+        look.directory(directory).and_then(|_| look.names(directory, usize::MAX))
+    }
+
+    pub fn read(&self, number: InodeNumber, offset: u64, length: usize) -> FileResult<Vec<u8>> {
+        self.look().read(number, offset, length)
+    }
+
+    pub fn write(&self, number: InodeNumber, offset: u64, data: &[u8]) -> FileResult<()> {
+        self.change(|call| call.write(number, offset, data))
+    }
+
+    /// Grows a file to cover these bytes. It reserves no room.
+    pub fn allocate(&self, number: InodeNumber, offset: u64, length: u64) -> FileResult<()> {
+        self.change(|call| {
+            call.resize(number, call.size_of_file(number)?.max(end_of(offset, length)?))
+        })
+    }
+
+    pub fn set_attributes(
+        &self,
+        number: InodeNumber,
+        to: AttributeChanges,
+    ) -> FileResult<FileNode> {
+        let turn = self.take_turn();
+        let inode = self.step(&turn, |call| {
+            to.size.map_or(Ok(()), |size| call.resize(number, size))?;
+            call.edit(number, |it| {
+                it.permissions = to.permissions.unwrap_or(it.permissions);
+                it.owner.user = to.user.unwrap_or(it.owner.user);
+                it.owner.group = to.group.unwrap_or(it.owner.group);
+                it.accessed = to.accessed.unwrap_or(it.accessed);
+                it.modified = to.modified.unwrap_or(it.modified);
+            })
+        })?;
+        to.size.map_or(Ok(()), |_| self.trim(&turn, number))?;
+        Ok(inode)
+    }
+
+    pub fn make(&self, place: NamePlace, new: NewFile) -> FileResult<(InodeNumber, FileNode)> {
+        self.change(|call| {
+            let (mut inode, above) = (new.inode(call.now), call.directory(place.0)?);
+            if above.permissions & SET_GROUP != 0 {
+                inode.owner.group = above.owner.group;
+                inode.permissions |= if new.kind.is_directory() { SET_GROUP } else { 0 };
+            }
+            let number: InodeNumber = call.get(keys::NEXT_INODE)?.ok_or_else(malformed)?;
+            call.put(keys::NEXT_INODE, &(number + 1));
+            call.put(keys::inode(number), &inode);
+            if !new.contents.is_empty() {
+                call.write(number, 0, new.contents)?;
+            }
+            Ok((number, call.add_name(place, number)?))
+        })
+    }
+
+    pub fn link(&self, number: InodeNumber, place: NamePlace) -> FileResult<FileNode> {
+        self.change(|call| {
+            let inode = call.inode(number)?;
+            require(!inode.kind.is_directory(), Errno::EPERM)?;
+            require(inode.links > 0, Errno::ENOENT)?;
+            call.add_name(place, number)
+        })
+    }
+
+    /// An inode that loses its last name can still be used, until [`Self::purge`] or the next boot.
+    pub fn remove_file(&self, place: NamePlace) -> FileResult<()> {
+        self.change(|call| call.unlink(place, false))
+    }
+
+    pub fn remove_directory(&self, place: NamePlace) -> FileResult<()> {
+        self.change(|call| call.unlink(place, true))
+    }
+
+    pub fn rename(&self, from: NamePlace, to: NamePlace, how: Replacing) -> FileResult<()> {
+        self.change(|call| {
+            let (moved, other) = (call.found(from)?, call.find(to)?);
+            require(!call.is_within(to.0, moved.number)?, Errno::EINVAL)?;
+            match (other, how) {
+                (None, Replacing::Exchange) => return Err(Errno::ENOENT.into()),
+                (None, _) => {}
+                (Some(_), Replacing::Refuse) => return Err(Errno::EEXIST.into()),
+                (Some(other), _) if other.number == moved.number => return Ok(()),
+                (Some(_), Replacing::Replace) => call.unlink(to, moved.kind.is_directory())?,
+                (Some(other), Replacing::Exchange) => {
+                    require(!call.is_within(from.0, other.number)?, Errno::EINVAL)?;
+                    call.take_name(to, other.number)?;
+                }
+            }
+            call.take_name(from, moved.number)?;
+            call.add_name(to, moved.number)?;
+            let exchanged = other.filter(|_| how == Replacing::Exchange);
+            exchanged.map_or(Ok(()), |other| call.add_name(from, other.number).map(drop))
+        })
+    }
+
+    /// Frees an inode that has no name, once nobody uses it. Other calls go on meanwhile.
+    pub fn purge(&self, number: InodeNumber) -> FileResult<()> {
+        require(self.attributes(number)?.links == 0, Errno::EBUSY)?;
+        while !self.change(|call| call.purge(number, self.staging.pace.blocks_in_a_step))? {}
+        Ok(())
+    }
+
+    /// A *record* is a value that is kept outside the directory, and is saved as a file would be.
+    pub fn record(&self, name: &str) -> Result<Vec<u8>, Error> {
+        self.staging.view().with(&keys::record(name), |it| it.unwrap_or_default().to_vec())
+    }
+
+    pub fn set_record(&self, name: &str, value: Vec<u8>) -> Result<(), Error> {
+        self.staging.stage([(keys::record(name), Some(value))].into())
+    }
+
+    fn look(&self) -> FileCall<'_> {
+        FileCall::new(self.staging.view())
+    }
+
+    fn take_turn(&self) -> MutexGuard<'_, ()> {
+        self.turn.lock().expect("no call panics")
+    }
+
+    fn change<T>(&self, body: impl FnOnce(&mut FileCall) -> FileResult<T>) -> FileResult<T> {
+        self.step(&self.take_turn(), body)
+    }
+
+    fn step<T>(
+        &self,
+        _turn: &MutexGuard<()>,
+        body: impl FnOnce(&mut FileCall) -> FileResult<T>,
+    ) -> FileResult<T> {
+        let mut call = self.look();
+        let value = body(&mut call)?;
+        drop(call.before);
+        self.staging.stage(call.writes)?;
+        Ok(value)
+    }
+
+    /// It keeps the turn, so that the file cannot grow over its old blocks.
+    fn trim(&self, turn: &MutexGuard<()>, number: InodeNumber) -> FileResult<()> {
+        while !self.step(turn, |call| call.trim(number, self.staging.pace.blocks_in_a_step))? {}
+        Ok(())
+    }
+
+    fn finish_removals(&self) -> FileResult<()> {
+        let marked = |prefix| -> Result<Vec<InodeNumber>, Error> {
+            let marks = self.staging.view().scan(&KeyRange::prefix(prefix), usize::MAX)?;
+            marks.iter().map(|(key, _)| keys::marked_inode(key).ok_or_else(malformed)).collect()
+        };
+        marked(keys::ORPHANS)?.into_iter().try_for_each(|number| self.purge(number))?;
+        marked(keys::TRUNCATED)?.into_iter().try_for_each(|it| self.trim(&self.take_turn(), it))
+    }
+}
+
+impl Drop for FileSystem {
+    fn drop(&mut self) {
+        self.end(Error::Closed);
+    }
+}
+
+impl NewFile<'_> {
+    fn inode(self, now: SystemTime) -> FileNode {
+        let Self { kind, permissions, owner, .. } = self;
+        let [accessed, modified, changed] = [now; 3];
+        FileNode { kind, permissions, owner, links: 0, size: 0, accessed, modified, changed }
+    }
+}
+
+fn format_or_check(call: &mut FileCall) -> FileResult<()> {
+    let refuse = |why: &str| Err(Refusal::WrongProgram.because(why).into());
+    match call.get::<u8>(keys::VERSION)? {
+        Some(VERSION) => Ok(()),
+        Some(_) => refuse("the volume's files are in a later release's format"),
+        None if !call.before.scan(&KeyRange::default(), 1)?.is_empty() => {
+            refuse("the volume holds another program's keys, and no files")
+        }
+        None => {
+            let (kind, owner) = (InodeKind::Directory { parent: ROOT }, FileOwner::default());
+            let root = NewFile { kind, permissions: 0o700, owner, contents: &[] }.inode(call.now);
+            call.put(keys::VERSION, &VERSION);
+            call.put(keys::NEXT_INODE, &(ROOT + 1));
+            call.put(keys::inode(ROOT), &FileNode { links: 2, ..root });
+            Ok(())
+        }
+    }
+}

@@ -1,0 +1,21 @@
+//! A file system whose files are the keys of a sealed volume.
+//!
+//! Each call changes the keys all at once, and calls reach the volume in order. So every acked state
+//! is a whole file system, and is the result of the calls up to some point. [`Acks`] tells when
+//! that point has passed a call. `format.md` describes the keys.
+#![forbid(unsafe_code)]
+
+mod calls;
+mod change;
+mod contents;
+mod format;
+mod kernel;
+mod keys;
+mod names;
+mod staging;
+
+pub use calls::{AttributeChanges, FileSystem, NewFile, Replacing};
+pub use change::FileError;
+pub use format::{FileNode, FileOwner, InodeKind, InodeNumber, ListedName, OwnerNumber, ROOT};
+pub use kernel::FuseServer;
+pub use staging::{Acks, CommitPace};

@@ -1,0 +1,167 @@
+//! The gate's side of a connection.
+
+use crate::holding::{HeldPiece, PIECE, relay_held};
+use crate::opening::{GateRequest, answer_head, parse_opening, read_head};
+use crate::output::ProgramOutput;
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+use tallyguard_channel::{KeyPin, ProgramChannel};
+use tallyguard_files::Acks;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::WriteHalf;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
+
+/// A caller that has not said what it wants by now is cut off.
+const OPENING_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a client waits for a program that has not yet begun to listen.
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+/// Connects to a port of the program. It may block briefly.
+pub type PortOpener = Box<dyn Fn(u16) -> io::Result<std::net::TcpStream> + Send + Sync>;
+
+pub struct ReplyGate {
+    channel: ProgramChannel,
+    tls: TlsAcceptor,
+    acks: Acks,
+    callers: Vec<KeyPin>,
+    /// The published ones, and whether the program has yet taken a connection on each.
+    ports: BTreeMap<u16, AtomicBool>,
+    open_port: PortOpener,
+    output: Arc<ProgramOutput>,
+    /// Each admitted connection has a receiver. It is true once the program has ended.
+    admitted: watch::Sender<bool>,
+}
+
+impl ReplyGate {
+    pub fn new(
+        channel: ProgramChannel,
+        acks: Acks,
+        callers: Vec<KeyPin>,
+        (ports, open_port): (&[u16], PortOpener),
+        output: Arc<ProgramOutput>,
+    ) -> Arc<Self> {
+        let tls = Arc::new(channel.identity().server_config()).into();
+        let ports = ports.iter().map(|&port| (port, AtomicBool::new(false))).collect();
+        let admitted = watch::Sender::new(false);
+        Arc::new(Self { channel, tls, acks, callers, ports, open_port, output, admitted })
+    }
+
+    /// Takes connections for ever, unless the listener is unusable.
+    pub async fn serve(self: Arc<Self>, listener: std::net::TcpListener) -> io::Result<()> {
+        listener.set_nonblocking(true)?;
+        let listener = TcpListener::from_std(listener)?;
+        loop {
+            match listener.accept().await {
+                Ok((socket, _)) => drop(tokio::spawn(self.clone().attend(socket))),
+                Err(_) => sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+
+    /// Call it when the program has ended. It returns once every client has had its last replies.
+    pub async fn drain(&self) {
+        self.admitted.send_replace(true);
+        self.admitted.closed().await;
+    }
+
+    async fn attend(self: Arc<Self>, socket: TcpStream) -> io::Result<()> {
+        socket.set_nodelay(true)?;
+        let opening = async {
+            let mut client = self.tls.accept(socket).await?;
+            io::Result::Ok((parse_opening(&read_head(&mut client).await?), client))
+        };
+        let (request, mut client) = timeout(OPENING_TIMEOUT, opening).await??;
+        let key = client.get_ref().1.peer_certificates().and_then(|it| KeyPin::of(it.first()?));
+        let (status, body) = match request {
+            None => (400, String::new()),
+            Some(GateRequest::Quote(path)) => match self.channel.quote(&path).await {
+                Ok(quote) => (200, quote),
+                Err(tallyguard_sdk::Error::BadRequest(_)) => (400, String::new()),
+                Err(_) => (503, String::new()),
+            },
+            Some(_) if !key.is_some_and(|key| self.callers.contains(&key)) => (403, String::new()),
+            Some(GateRequest::Port(port)) if !self.ports.contains_key(&port) => {
+                (404, String::new())
+            }
+            Some(request) => {
+                let program_has_ended = self.admitted.subscribe();
+                client.write_all(answer_head(200).as_bytes()).await?;
+                client.flush().await?;
+                return match request {
+                    GateRequest::Port(port) => self.tunnel(client, port, program_has_ended).await,
+                    _ => self.output.relay_held(client).await,
+                };
+            }
+        };
+        client.write_all((answer_head(status) + &body).as_bytes()).await?;
+        client.shutdown().await
+    }
+
+    async fn tunnel(
+        self: &Arc<Self>,
+        client: TlsStream<TcpStream>,
+        port: u16,
+        mut has_ended: watch::Receiver<bool>,
+    ) -> io::Result<()> {
+        let mut program = match self.connect(port).await {
+            Ok(program) => program,
+            // A refusal is the program's word too.
+            Err(why) => return Err(HeldPiece::new(why, &self.acks).released().await),
+        };
+        let ((requests, replies), (from, to)) = (tokio::io::split(client), program.split());
+        let inward = async {
+            tokio::select! {
+                passed = pass_requests(requests, to) => passed,
+                _ = has_ended.wait_for(|&has_ended| has_ended) => Ok(()),
+            }
+        };
+        let outcome = tokio::try_join!(inward, relay_held(from, replies, &self.acks));
+        outcome.map(drop).or_else(|why| program.set_zero_linger().and(Err(why)))
+    }
+
+    async fn connect(self: &Arc<Self>, port: u16) -> io::Result<TcpStream> {
+        let (has_listened, deadline) = (&self.ports[&port], Instant::now() + STARTUP_TIMEOUT);
+        loop {
+            let gate = self.clone();
+            match tokio::task::spawn_blocking(move || (gate.open_port)(port)).await? {
+                Err(why)
+                    if why.kind() == ErrorKind::ConnectionRefused
+                        && !has_listened.load(Ordering::Relaxed)
+                        && !*self.admitted.borrow()
+                        && Instant::now() < deadline =>
+                {
+                    sleep(RETRY_PAUSE).await;
+                }
+                opened => {
+                    let program = opened?;
+                    has_listened.store(true, Ordering::Relaxed);
+                    program.set_nodelay(true)?;
+                    program.set_nonblocking(true)?;
+                    return TcpStream::from_std(program);
+                }
+            }
+        }
+    }
+}
+
+/// Only the client's side can make it fail. That the program takes no more must not show before a
+/// round, so what it does not take is dropped.
+async fn pass_requests(
+    mut client: impl AsyncRead + Unpin,
+    mut program: WriteHalf<'_>,
+) -> io::Result<()> {
+    let mut buffer = vec![0; PIECE];
+    while let length @ 1.. = client.read(&mut buffer).await? {
+        let _ = program.write_all(&buffer[..length]).await;
+    }
+    let _ = program.shutdown().await;
+    Ok(())
+}

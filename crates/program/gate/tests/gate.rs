@@ -1,0 +1,201 @@
+//! A gate and a proxy on real sockets. The test plays the program, and the mesh is in memory.
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::time::Duration;
+use tallyguard_channel::{ChannelError, ProgramChannel, TlsIdentity, Trust};
+use tallyguard_files::{CommitPace, FileSystem};
+use tallyguard_gate::{GateClient, ProgramOutput, ReplyGate};
+use tallyguard_sdk::Error;
+use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
+use tokio::runtime::Runtime;
+
+const PORT: u16 = 6379;
+/// A gate that leaks would seldom take longer to. A sound one is silent for any time.
+const SILENCE: Duration = Duration::from_millis(300);
+const PATIENCE: Duration = Duration::from_secs(120);
+
+struct Site {
+    mesh: MemoryMesh,
+    disk: MemoryDisk,
+    files: Arc<FileSystem>,
+    output: Arc<ProgramOutput>,
+    program: TcpListener,
+    gate: String,
+    key: TlsIdentity,
+    runtime: Runtime,
+}
+
+fn listener() -> TcpListener {
+    TcpListener::bind("127.0.0.1:0").unwrap()
+}
+
+/// Nothing is committed unless somebody waits for it.
+fn boot(mesh: &MemoryMesh, disk: &MemoryDisk) -> (tallyguard_sdk::Volume, Arc<FileSystem>) {
+    let volume = mesh.open("files", disk).unwrap().pipelined().clone();
+    let pace = CommitPace { interval: Duration::MAX, ..CommitPace::default() };
+    (volume.clone(), FileSystem::open(volume, pace).unwrap().into())
+}
+
+impl Site {
+    fn new() -> Self {
+        let (mesh, disk) = (MemoryMesh::new(1), MemoryDisk::default());
+        let ((volume, files), key) = (boot(&mesh, &disk), TlsIdentity::generate(&[]).unwrap());
+        let (program, outside, runtime) = (listener(), listener(), Runtime::new().unwrap());
+        let (inside, address) = (program.local_addr().unwrap(), outside.local_addr().unwrap());
+        let output = Arc::new(ProgramOutput::open(files.clone()).unwrap());
+        let channel = ProgramChannel::new(&volume, "").unwrap();
+        let ports = (&[PORT][..], Box::new(move |_| TcpStream::connect(inside)) as _);
+        let gate = ReplyGate::new(channel, files.acks(), vec![key.pin()], ports, output.clone());
+        runtime.spawn(gate.serve(outside));
+        Self { mesh, disk, files, output, program, gate: address.to_string(), key, runtime }
+    }
+
+    fn client(&self, gate: &str, key: &TlsIdentity, volume: &str) -> Arc<GateClient> {
+        let mut trust = Trust::in_any_program(self.mesh.testbed.authority.clone());
+        trust.volume = Some(volume.into());
+        GateClient::new(
+            vec![gate.into()],
+            Box::new(move || Ok(trust.clone())),
+            key.clone(),
+            PATIENCE,
+        )
+    }
+
+    /// The client's end and the program's.
+    fn connect_through(&self, gate: &str) -> (TcpStream, TcpStream) {
+        let (proxy, client) = (listener(), self.client(gate, &self.key, "files"));
+        let mut near = TcpStream::connect(proxy.local_addr().unwrap()).unwrap();
+        self.runtime.spawn(client.forward(proxy, PORT, |why| panic!("{why}")));
+        let mut far = self.program.accept().unwrap().0;
+        near.write_all(b"?").unwrap();
+        assert_eq!(next(&mut far, PATIENCE), Ok(Some(b'?')));
+        (near, far)
+    }
+
+    fn connect(&self) -> (TcpStream, TcpStream) {
+        self.connect_through(&self.gate)
+    }
+}
+
+/// None at an orderly end.
+fn next(from: &mut TcpStream, within: Duration) -> Result<Option<u8>, ErrorKind> {
+    let mut byte = [0];
+    from.set_read_timeout(Some(within)).unwrap();
+    from.read(&mut byte).map(|length| (length > 0).then_some(byte[0])).map_err(|why| why.kind())
+}
+
+/// Closing a socket with bytes unread resets it.
+fn reset(near: &mut TcpStream, far: TcpStream) {
+    near.write_all(b"unread").unwrap();
+    far.peek(&mut [0]).unwrap();
+}
+
+#[test]
+fn a_reply_a_close_and_a_reset_each_wait_for_a_later_round() {
+    let site = Site::new();
+    let [mut replied, mut closed, mut broken] = [(); 3].map(|()| site.connect());
+    let outage = site.mesh.cell();
+    replied.1.write_all(b"!").unwrap();
+    closed.1.shutdown(Shutdown::Write).unwrap();
+    reset(&mut broken.0, broken.1);
+    for near in [&mut replied.0, &mut closed.0, &mut broken.0] {
+        // Nor does the client learn anything by sending more.
+        near.write_all(&[0; 1000]).unwrap();
+        assert_eq!(next(near, SILENCE), Err(ErrorKind::WouldBlock));
+    }
+    drop(outage);
+    assert_eq!(next(&mut replied.0, PATIENCE), Ok(Some(b'!')));
+    assert_eq!(next(&mut closed.0, PATIENCE), Ok(None));
+    assert_ne!(next(&mut broken.0, PATIENCE), Err(ErrorKind::WouldBlock));
+}
+
+#[test]
+fn a_change_that_was_never_synced_is_saved_before_the_next_reply_is_seen() {
+    let site = Site::new();
+    let (mut near, mut far) = site.connect();
+    site.files.set_record("attempts", vec![1]).unwrap();
+    far.write_all(b"!").unwrap();
+    assert_eq!(next(&mut near, PATIENCE), Ok(Some(b'!')));
+    assert_eq!(boot(&site.mesh, &site.disk).1.record("attempts").unwrap(), [1]);
+}
+
+#[test]
+fn a_fenced_program_says_nothing_though_it_has_nothing_to_write() {
+    let site = Site::new();
+    let (mut near, mut far) = site.connect();
+    site.files.acks().wait().unwrap();
+    let _successor = boot(&site.mesh, &site.disk.snapshot());
+    far.write_all(b"stale").unwrap();
+    drop(far);
+    assert_eq!(next(&mut near, SILENCE), Err(ErrorKind::WouldBlock));
+    assert_eq!(site.files.acks().ended(), Error::Fenced);
+    assert_eq!(next(&mut near, SILENCE), Err(ErrorKind::WouldBlock));
+}
+
+#[test]
+fn much_data_passes_whole_and_in_order() {
+    let site = Site::new();
+    let (mut near, far) = site.connect();
+    let sent = Vec::from_iter((0..1_u32 << 20).flat_map(u32::to_le_bytes));
+    let (mut sender, mut echoed) = (near.try_clone().unwrap(), Vec::new());
+    std::thread::scope(|scope| {
+        scope.spawn(move || std::io::copy(&mut &far, &mut &far).unwrap());
+        scope.spawn(|| {
+            sender.write_all(&sent).and_then(|()| sender.shutdown(Shutdown::Write)).unwrap()
+        });
+        near.read_to_end(&mut echoed).unwrap();
+    });
+    assert!(echoed == sent);
+}
+
+#[test]
+fn a_stream_that_a_host_cuts_looks_complete_to_neither_end() {
+    let (site, middle) = (Site::new(), listener());
+    let (address, gate) = (middle.local_addr().unwrap().to_string(), site.gate.clone());
+    // The first connection fetches the quote.
+    let relay = std::thread::spawn(move || {
+        [(); 2].map(|()| {
+            let ends =
+                [middle.accept().unwrap().0, TcpStream::connect(&gate).unwrap()].map(Arc::new);
+            for (from, to) in [(0, 1), (1, 0)].map(|(a, b)| (ends[a].clone(), ends[b].clone())) {
+                std::thread::spawn(move || std::io::copy(&mut &*from, &mut &*to));
+            }
+            ends
+        })
+    });
+    let (mut near, mut far) = site.connect_through(&address);
+    relay.join().unwrap()[1].iter().for_each(|end| end.shutdown(Shutdown::Write).unwrap());
+    assert_eq!(next(&mut near, PATIENCE), Err(ErrorKind::ConnectionReset));
+    assert_eq!(next(&mut far, PATIENCE), Err(ErrorKind::ConnectionReset));
+}
+
+#[test]
+fn an_unknown_key_a_closed_port_and_another_volume_never_reach_the_program() {
+    let (site, stranger) = (Site::new(), TlsIdentity::generate(&[]).unwrap());
+    let refusal = |key, volume, port| {
+        site.runtime.block_on(site.client(&site.gate, key, volume).check(port)).unwrap_err()
+    };
+    assert!(refusal(&stranger, "files", PORT).to_string().contains("names no caller"));
+    assert!(refusal(&site.key, "files", 22).to_string().contains("does not publish port 22"));
+    assert!(matches!(refusal(&site.key, "other", PORT), ChannelError::Untrusted(_)));
+    let reader = site.client(&site.gate, &stranger, "files");
+    let refusal = site.runtime.block_on(reader.follow_output(Vec::new())).unwrap_err();
+    assert!(refusal.to_string().contains("names no caller"));
+    site.program.set_nonblocking(true).unwrap();
+    assert_eq!(site.program.accept().unwrap_err().kind(), ErrorKind::WouldBlock);
+}
+
+#[test]
+fn the_end_of_the_output_is_kept_and_is_saved_before_it_is_read() {
+    let (site, mut read) = (Site::new(), Vec::new());
+    site.output.append(&vec![b'.'; 100_000]).unwrap();
+    site.output.append(b"last words").unwrap();
+    site.output.complete();
+    let reader = site.client(&site.gate, &site.key, "files");
+    site.runtime.block_on(reader.follow_output(&mut read)).unwrap();
+    let kept = boot(&site.mesh, &site.disk).1.record("output").unwrap();
+    assert!(kept.len() == 32 << 10 && kept.ends_with(b"last words"));
+    assert!(read == [b"\n[some output is left out]\n", &kept[..]].concat());
+}
