@@ -3,7 +3,7 @@
 import pytest
 from evaluated import Launch, Python
 from harness import Mesh
-from test_failures import FILL, STORED
+from test_failures import FILL, IN_MEMORY, STORED
 from test_interruptions import IN_CHILD
 
 INSERT = "db.execute('INSERT INTO t VALUES (?)', [{}])"
@@ -131,7 +131,7 @@ def test_a_failure_to_bind_is_the_result_of_its_call(launch: Launch) -> None:
 def test_a_failure_of_the_volume_is_sqlite3s_error_with_the_true_flags(
     mesh: Mesh, launch: Launch, call: str
 ) -> None:
-    python = connect(launch()).run(FILL)
+    python = connect(launch(IN_MEMORY)).run(FILL)
     python.guest.finish()
     python = connect(launch(timeout=3)).run(
         "def failure(call):",

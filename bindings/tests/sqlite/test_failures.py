@@ -14,6 +14,8 @@ CONNECT = (
 STORED = "[v for (v,) in v.connect('db').execute('SELECT v FROM t ORDER BY rowid')]"
 BLOB = "v.connect('db').execute('SELECT hex(v) FROM b').fetchone()[0]"
 PAUSE = "def pause(): import sys; print(flush=True); sys.stdin.readline()"
+# A volume that never spills is full at an exact size.
+IN_MEMORY = "--set=tallyguard.spills=false"
 FILL = "for n in range(255): v.put(f'other/{n}', bytes(1 << 20))"
 
 
@@ -221,7 +223,7 @@ def test_a_generators_own_error_leaves_none_of_the_rows_before_it(
 
 
 def test_a_bodys_own_error_tells_of_its_earlier_commits(launch: Launch) -> None:
-    python = launch().run(
+    python = launch(IN_MEMORY).run(
         *CONNECT,
         "def body(_):",
         "    db.execute('INSERT INTO t VALUES (1)')",
@@ -323,7 +325,7 @@ def test_an_empty_side_database_survives_a_transaction_that_writes_nothing(
 
 
 def test_a_write_that_is_refused_at_its_first_row_says_so(launch: Launch) -> None:
-    python = launch().run(
+    python = launch(IN_MEMORY).run(
         *CONNECT,
         "db.execute('CREATE TABLE scans (id INTEGER PRIMARY KEY, name TEXT UNIQUE, image)')",
         FILL,
@@ -336,7 +338,7 @@ def test_a_write_that_is_refused_at_its_first_row_says_so(launch: Launch) -> Non
 
 
 def test_a_failed_closure_is_in_doubt_if_it_has_written_elsewhere(launch: Launch) -> None:
-    python = launch().run(
+    python = launch(IN_MEMORY).run(
         *CONNECT,
         "audit = v.connect('audit', isolation_level=None); audit.execute('CREATE TABLE t (v)')",
         FILL,
@@ -468,7 +470,7 @@ def test_an_error_that_cannot_be_confirmed_leaves_none_of_its_rows(
 
 
 def test_what_is_open_during_a_rollback_gives_confirmed_rows_or_the_cause(launch: Launch) -> None:
-    python = launch().run(
+    python = launch(IN_MEMORY).run(
         *CONNECT,
         FILL,
         "db.execute('CREATE TABLE scans (image)')",
@@ -496,7 +498,7 @@ def test_what_is_open_during_a_rollback_gives_confirmed_rows_or_the_cause(launch
 def test_what_was_open_during_a_refused_write_ends_no_later_transaction_unseen(
     launch: Launch, begin: str, opening: str, use: str
 ) -> None:
-    python = launch().run(
+    python = launch(IN_MEMORY).run(
         *CONNECT,
         "db.execute('CREATE TABLE scans (image)')",
         "db.executemany('INSERT INTO scans VALUES (?)', [[b'x' * 9000]] * 4)",

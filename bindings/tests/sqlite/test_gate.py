@@ -3,7 +3,7 @@
 import pytest
 from evaluated import Launch, Python
 from harness import Mesh
-from test_failures import CONNECT, FILL, PAUSE, STORED, fail_after_pause, flags
+from test_failures import CONNECT, FILL, IN_MEMORY, PAUSE, STORED, fail_after_pause, flags
 
 INSERT = "db.execute('INSERT INTO t VALUES (1)')"
 DEFERRED_KEY = """PRAGMA foreign_keys = ON; CREATE TABLE parent (id PRIMARY KEY);
@@ -220,7 +220,7 @@ def test_a_commit_that_is_repeated_after_one_in_doubt_does_not_succeed(
 
 def test_a_full_volume_is_not_reported_to_a_fenced_instance(launch: Launch) -> None:
     big = "db.execute('INSERT INTO t SELECT randomblob(1500000) FROM t WHERE v = 7')"
-    old = launch().run(*CONNECT, "db.execute('INSERT INTO t VALUES (7)')", FILL)
+    old = launch(IN_MEMORY).run(*CONNECT, "db.execute('INSERT INTO t VALUES (7)')", FILL)
     assert old.failure(big)["code"] == "too_large"
     launch().run("Volume.open()")
     assert old.failure(big)["code"] == "fenced"

@@ -23,6 +23,7 @@
 //! | Nodes | Kills, power cuts, blackouts, pauses, clones; a voter that hears all but the leader; clocks that jump, stand or race; stalled, full and torn disks; cut or withheld logs in a recovery |
 //! | Agents and gateways | Restarts, pauses and link resets |
 //! | Programs | The same kills, cuts, pauses, clocks and disks as nodes; syncs that fail as on Linux; files that are damaged while in use; clones in one directory or on a copy; old, damaged and foreign disks |
+//! | Volumes that spill, in a third of the seeds from 100,000 on | Kills, cuts and fences in spills and merges; segments that are damaged and put back; reads that outlast merges |
 //! | The operator's actions | Permits, seats, the number of voters, upgrades, floors, revoked machines, destruction, moves, halts and recoveries; replayed orders and halts; a stolen signing key, and one of another mesh |
 //! | Releases, in every eighth seed | Cells of level 2 or 3, most of which are upgraded one node at a time in the chaos |
 //! | Keepers, in half of the seeds of each kind | Nodes stopped at any turn, alone, all at once or in an unpaced rollout; killed, cloned, hidden, withheld and retired keepers; replayed batons; old disks and old releases for a resuming launch; recoveries beside parked members, which hosts then resume |

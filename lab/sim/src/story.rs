@@ -52,6 +52,11 @@ fn has_damage(seed: u64) -> bool {
     seed % 8 == 4
 }
 
+/// From here on, the volumes of a third of the seeds spill. Those take ten times as long.
+fn has_spills(seed: u64) -> bool {
+    seed >= 100_000 && seed.is_multiple_of(3)
+}
+
 /// In half of the seeds of each kind, the machines run keepers.
 pub fn has_keepers(seed: u64) -> bool {
     seed / 8 % 2 == 1
@@ -73,6 +78,7 @@ pub fn run_as(seed: u64, has_keepers: bool) -> Run {
             _ if has_damage(seed) => Plan::draw(rng).with_damage(),
             _ => Plan::draw(rng),
         };
+        let plan = if has_spills(seed) { plan.with_spills(rng) } else { plan };
         if has_keepers { plan.with_keepers(rng) } else { plan }
     })
 }

@@ -1,10 +1,12 @@
 //! One volume on a real directory, against five real nodes and their agent.
 //!
-//! `cargo bench -p tallyguard --bench one_volume -- [blocking] [bare] [hot] [large-256] [large-65536]`.
+//! `cargo bench -p tallyguard --bench one_volume -- [blocking] [bare] [hot] [large-256] [large-65536]
+//! [spilled-1000] [spilled-1000-4096]`. The last two give a volume's MB, and the length of its values.
 //! Everything is kept under `TMPDIR`, which must be on the disk that is to be measured.
 
 mod bare;
 mod site;
+mod spilled;
 mod traffic;
 
 use anyhow::Result;
@@ -12,8 +14,11 @@ use site::Site;
 use std::time::{Duration, Instant};
 use tallyguard_bench::baseline::{self, Far};
 use tallyguard_bench::waits::Waits;
-use tallyguard_sdk::limits::MAX_LIVE;
+use tallyguard_sdk::SpillLimits;
 use traffic::AckedWrites;
+
+/// Just under what spills.
+const IN_MEMORY_BYTES: usize = SpillLimits::DEFAULT.first_bytes * 15 / 16;
 
 fn main() -> Result<()> {
     let mut parts: Vec<String> = std::env::args().skip(1).filter(|it| it != "--bench").collect();
@@ -26,6 +31,9 @@ fn main() -> Result<()> {
         ("blocking", _) => blocking(&site),
         ("bare", _) => bare::measure(&site),
         ("hot", _) => hot(&site),
+        (_, None) if let Some(size) = part.strip_prefix("spilled-") => {
+            spilled::run(&site, part, size)
+        }
         (_, Some(value_bytes)) => large(&site, part, value_bytes.parse()?),
         _ => anyhow::bail!("there is no part called {part:?}"),
     })
@@ -67,14 +75,14 @@ fn hot(site: &Site) -> Result<()> {
     acked_writes.check(&site.open("hot")?)
 }
 
-/// Fills a volume to its limit, writes through a checkpoint, and boots with a short and a long log.
+/// Fills a volume's memory, writes through a checkpoint, and boots with a short and a long log.
 fn large(site: &Site, name: &str, value_bytes: usize) -> Result<()> {
-    let keys = MAX_LIVE / (size_of::<u64>() + value_bytes);
+    let keys = IN_MEMORY_BYTES / (size_of::<u64>() + value_bytes);
     let per_second = (keys / 20).min(50_000);
     let mut acked_writes = AckedWrites::new(keys, value_bytes);
     let volume = site.open(name)?;
     acked_writes.fill(&volume)?;
-    while site.log_bytes(name)? < MAX_LIVE * 85 / 100 {
+    while site.log_bytes(name)? < IN_MEMORY_BYTES * 85 / 100 {
         acked_writes.rush(&volume, keys / 50)?;
     }
     volume.close()?;

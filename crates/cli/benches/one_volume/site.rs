@@ -5,13 +5,14 @@ use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 use tallyguard_dev::{LocalMesh, LocalOptions, sample_release};
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::token::Machine;
-use tallyguard_sdk::HostSettings;
 use tallyguard_sdk::blocking::Volume;
 use tallyguard_sdk::enclave::{Dir, Enclave};
+use tallyguard_sdk::{DiskThreads, HostSettings, Options, Standby, TcpLink};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_tallyguard");
 
@@ -40,10 +41,21 @@ impl Site {
         Ok(Volume::open_in(self.enclave(volume)?)?)
     }
 
+    pub fn standby(&self, volume: &str) -> Result<Standby> {
+        let Enclave { credentials, dir, .. } = self.enclave(volume)?;
+        let (disk, link) = (DiskThreads::spawn(2)?.disk(dir), TcpLink::connect(self.mesh.agent())?);
+        Ok(Standby::start(credentials, disk, link, Options::default())?)
+    }
+
     pub fn enclave(&self, volume: &str) -> Result<Enclave> {
+        self.enclave_that(volume, false)
+    }
+
+    pub fn enclave_that(&self, volume: &str, checks_later: bool) -> Result<Enclave> {
         let (cell, dir) = (&self.mesh.charters()[0], self.folder().join(volume));
         std::fs::create_dir_all(&dir)?;
         let manifest = self.release.manifest(volume, cell.body.rules.origin(), cell.reference());
+        let manifest = manifest.checking_later(checks_later);
         let settings = HostSettings { agent: self.mesh.agent(), timeout_s: None };
         Ok(Enclave {
             credentials: self.machine.issue(self.mesh.signer().sign(manifest), Secret::random())?,
@@ -64,6 +76,31 @@ impl Site {
         let logs =
             self.files(volume)?.into_iter().filter(|it| it.extension() == Some("log".as_ref()));
         Ok(logs.flat_map(|log| log.metadata()).map(|log| log.len() as usize).sum())
+    }
+
+    pub fn bytes(&self, volume: &str) -> Result<u64> {
+        Ok(self.files(volume)?.iter().flat_map(|file| file.metadata()).map(|it| it.len()).sum())
+    }
+
+    /// How long eight threads take to read the volume's sealed files from the disk.
+    pub fn read_cold(&self, volume: &str) -> Result<Duration> {
+        self.evict(volume)?;
+        let files =
+            Vec::from_iter(self.files(volume)?.into_iter().filter(|it| !it.ends_with("reserve")));
+        let (start, next) = (Instant::now(), AtomicUsize::new(0));
+        let read = || -> Result<()> {
+            let mut buffer = vec![0; 1 << 20];
+            while let Some(path) = files.get(next.fetch_add(1, Ordering::Relaxed)) {
+                let mut file = File::open(path)?;
+                while file.read(&mut buffer)? > 0 {}
+            }
+            Ok(())
+        };
+        std::thread::scope(|scope| {
+            let readers = [(); 8].map(|()| scope.spawn(read));
+            readers.into_iter().try_for_each(|reader| reader.join().expect("no reader panics"))
+        })?;
+        Ok(start.elapsed())
     }
 
     /// Drops the volume's files from the page cache.

@@ -8,7 +8,7 @@ use std::path::Path;
 use tallyguard_ops::MeshDir;
 use tallyguard_protocol::ids::{self, PublicKey};
 use tallyguard_sdk::Expected;
-use tallyguard_sdk::limits::{MAX_KEY, MAX_LIVE, MAX_VALUE};
+use tallyguard_sdk::limits::{MAX_KEY, MAX_VALUE};
 
 #[track_caller]
 fn start(mesh: &Mesh, program: &str, disk: &Path) -> Program {
@@ -70,16 +70,17 @@ fn kv_takes_all_that_the_limits_allow_and_loses_nothing_past_them() {
     assert_refused(kv.call(put(&key, &format!("{escaped}v"))), "too_large", "value");
     assert_refused(kv.call(put(&key, &escaped.repeat(2))), "too_large", "line");
 
-    // With the first value and the keys, the last of these does not fit.
-    let (value, last) = ("v".repeat(MAX_VALUE), MAX_LIVE / MAX_VALUE - 1);
-    (1..=last).for_each(|number| assert!(kv.send(&put(&number.to_string(), &value))));
-    (1..last).for_each(|_| assert_eq!(kv.receive().unwrap()["ok"], true));
-    assert_refused(kv.receive().unwrap(), "too_large", "volume");
+    // A volume has no limit of its own. This one spills, and passes what release 0.6 held.
+    let value = |number: usize| number.to_string().repeat(MAX_VALUE / 3);
+    for batch in (100..400).step_by(20).map(|first| first..first + 20) {
+        batch.clone().for_each(|it| assert!(kv.send(&put(&it.to_string(), &value(it)))));
+        batch.for_each(|_| assert_eq!(kv.receive().unwrap()["ok"], true));
+    }
     assert_eq!(kv.finish(), Some(0));
 
     let mut kv = start(&mesh, "kv", &mesh.scratch("disk")).booted();
-    assert!(kv.get(&key) == Some(escaped) && kv.get(&(last - 1).to_string()) == Some(value));
-    assert_eq!(kv.get(&last.to_string()), None);
+    assert!(kv.get(&key) == Some(escaped));
+    assert!((100..400).step_by(7).all(|it| kv.get(&it.to_string()) == Some(value(it))));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use crate::Error;
 use crate::format::entry::KeyChange;
-use crate::limits::{self, MAX_LIVE, MAX_TRANSACTION};
+use crate::limits;
 use crate::store::Store;
 use crate::wiped::Wiped;
 use std::collections::{BTreeMap, btree_map};
@@ -65,18 +65,13 @@ impl Changes {
     }
 }
 
-/// Whether `store` can take these changes, each to a different key, as one write.
-pub(crate) fn check_fit<'a>(
+/// Whether a volume that never spills can take these changes, each to a different key.
+pub(crate) fn check_fits_memory<'a>(
     changes: impl Iterator<Item = KeyChange<'a>> + Clone,
     store: &Store,
 ) -> Result<(), Error> {
-    let written = changes.clone().map(|entry| entry.encoded_len()).sum();
-    limits::check("transaction", written, MAX_TRANSACTION)?;
-    if store.live_bytes() + written > MAX_LIVE {
-        let replaced = |key| KeyChange { key, value: store.peek(key).flatten() }.live_len();
-        let freed: usize = changes.clone().map(|entry| replaced(entry.key)).sum();
-        let live = changes.fold(store.live_bytes() - freed, |live, entry| live + entry.live_len());
-        limits::check("volume", live, MAX_LIVE)?;
-    }
-    Ok(())
+    let replaced = |key| KeyChange { key, value: store.peek(key).flatten() }.live_len();
+    let freed: usize = changes.clone().map(|entry| replaced(entry.key)).sum();
+    let live = changes.fold(store.live_bytes() - freed, |live, entry| live + entry.live_len());
+    limits::check("volume", live, limits::MAX_LIVE)
 }

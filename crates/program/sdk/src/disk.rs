@@ -6,6 +6,7 @@ use crate::Fingerprint;
 use rustix::io::Errno;
 use std::io;
 use std::time::Duration;
+use tallyguard_layout::Listed;
 pub use tallyguard_layout::{FileKind, FileName, GroupId};
 use tallyguard_protocol::ids::{Digest, Hash};
 
@@ -35,7 +36,7 @@ pub enum DiskOp {
         length: usize,
     },
     /// Writes at the end of the file's data, and syncs.
-    /// At offset 0 it creates the file, and syncs the directory too.
+    /// At offset 0 it creates the file, and syncs the directory too. A segment's name can wait until its end.
     /// It then looks for damage, and should fail with `NotFound` if the directory itself has gone.
     Append {
         /// The file to write.
@@ -77,6 +78,59 @@ pub enum DiskOp {
     /// Begins a healing, or another attempt at one. Nothing that follows rests on the files so far, so they
     /// are no longer checked. No other operation is outstanding.
     StartAfresh,
+    /// Syncs these segments, and compares them with the inventory. Answered with [`DiskReply::Unsound`] if any
+    /// differs, or with [`DiskReply::Unfinished`]. A volume with copies never asks for it.
+    CheckSegments {
+        /// What the inventory says of each.
+        segments: Vec<Listed>,
+        /// How closely to look.
+        depth: SegmentDepth,
+    },
+}
+
+/// How closely [`DiskOp::CheckSegments`] looks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum SegmentDepth {
+    /// Each file is there, at its full length.
+    Length,
+    /// Each has its hash. A file that this disk has hashed, and that is unchanged since, need not be read.
+    Hash,
+    /// Each is read and hashed again.
+    Rehash,
+}
+
+/// What is wrong with a segment. Each message follows the name of its file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum SegmentFault {
+    /// No regular file has its name.
+    #[error("is missing")]
+    Missing,
+    /// It is shorter than the inventory says.
+    #[error("is cut short")]
+    CutShort,
+    /// It has another hash, or cannot be read.
+    #[error("is damaged")]
+    Damaged,
+}
+
+impl SegmentFault {
+    /// The answer to [`DiskOp::CheckSegments`] of a disk that can `read` each whole file into memory.
+    pub fn reply<B: AsRef<[u8]>>(
+        segments: &[Listed],
+        depth: SegmentDepth,
+        read: impl Fn(FileName) -> Option<B>,
+    ) -> DiskReply {
+        let fault = |listed: &Listed| {
+            let Some(bytes) = read(listed.file) else { return Some(Self::Missing) };
+            let Some(bytes) = bytes.as_ref().get(..listed.length as usize) else {
+                return Some(Self::CutShort);
+            };
+            let differs = depth != SegmentDepth::Length && blake3::hash(bytes) != listed.hash.0;
+            differs.then_some(Self::Damaged)
+        };
+        let faults = Vec::from_iter(segments.iter().filter_map(|it| Some((it.file, fault(it)?))));
+        if faults.is_empty() { DiskReply::Done } else { DiskReply::Unsound(faults) }
+    }
 }
 
 /// What an append completes, so that a disk with no key can check it before it answers.
@@ -113,6 +167,15 @@ pub enum News {
     WritesWait(bool),
     /// Whether the mesh has left the owner's requests unanswered for a second. An idle owner makes none.
     MeshIsSilent(bool),
+    /// A volume with segments wants this many bytes kept for deletions and merges. They count as
+    /// [room](crate::Disk::room), which it asks for next. With 0 it is about to be destroyed.
+    Reserve(u64),
+    /// This segment is damaged or missing, and the mesh has since said that no successor removed it.
+    SegmentIsDamaged(FileName),
+    /// A sound file has taken the place of this damaged segment.
+    SegmentIsSound(FileName),
+    /// The boot did not hash the segments, and that has now been done.
+    Scrubbed,
     /// The instance has ended, well or badly, and asks for nothing more.
     Ended,
 }
@@ -157,12 +220,16 @@ pub enum DiskReply {
     /// A file that the next boot needs is gone, or no longer holds what was synced. The append or the removal
     /// that found this may not have been done. The owner heals.
     Damaged,
+    /// A [`DiskOp::CheckSegments`] found these faults, and no others.
+    Unsound(Vec<(FileName, SegmentFault)>),
+    /// A [`DiskOp::CheckSegments`] has got further, and is to be asked again.
+    Unfinished,
     /// The operation has no result.
     Done,
 }
 
 /// How a [`DiskOp`] ended. An error ends the instance, unless it is from [`DiskOp::Repair`], or says
-/// that a healing lacks room, a descriptor or a permission.
+/// that a healing or a merge lacks room, a descriptor or a permission.
 pub type DiskResult = io::Result<DiskReply>;
 
 pub(crate) fn is_full(error: &io::Error) -> bool {

@@ -123,6 +123,9 @@ pub enum Stall {
     /// Too many earlier writes still wait for the disk or the mesh.
     #[error("too many earlier writes still wait for the disk or the mesh")]
     Backlog,
+    /// The disk is full, but for the room that is kept for deletions. A merge may yet free some.
+    #[error("the volume's disk is full, and its files are being merged to make room")]
+    MakingRoom,
     /// The volume's files are damaged, and room, a descriptor or a permission is lacking to write them afresh.
     /// Only this instance's memory may have the state, so keep it running.
     #[error(
@@ -177,7 +180,8 @@ pub enum Refusal {
     /// No platform launched the program, the cell rejects its attestation or signing key, or a new
     /// volume has not been entered in its cell.
     NotAttested,
-    /// A higher security version has claimed the volume, or the operator has raised the floor.
+    /// A higher security version has claimed the volume, or the operator has raised the floor. Or the volume has
+    /// copies, and the manifest names no group of stores, or an older one.
     VersionTooLow,
     /// The volume has moved to a cell that has since been recovered, and demands a new manifest.
     Moved,

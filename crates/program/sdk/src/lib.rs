@@ -59,12 +59,11 @@ mod prefetch;
 mod process;
 mod recovery_watch;
 mod scan;
-#[allow(dead_code, unused_imports)]
 mod segment;
 mod signals;
 mod snapshot;
+mod spill_limits;
 mod standby;
-#[allow(dead_code)]
 mod store;
 #[cfg(feature = "testbed")]
 pub mod testbed;
@@ -79,6 +78,7 @@ pub use attest::{Attestation, BadAttestation, Expected, ExpectedCell, Position, 
 pub use disk::{
     BootFiles, DiskOp, DiskReply, DiskResult, Ends, FileKind, FileName, GroupId, Lane, News,
 };
+pub use disk::{SegmentDepth, SegmentFault};
 pub use driver::{Completion, Disk, Inbox, Link};
 pub use ending::Ending;
 pub use error::{Code, Error, IoFailure, Refusal, Stall};
@@ -97,6 +97,7 @@ pub use process::check_process;
 pub use scan::{Pairs, ScanPage};
 pub use segment::{BlockSource, ReadFailure, SegmentSizes, SharedValue};
 pub use snapshot::VolumeSnapshot;
+pub use spill_limits::SpillLimits;
 pub use standby::{Standby, StandbyControl};
 pub use transaction::{Committed, Transaction};
 pub use unlocked::UnlockedTransaction;

@@ -7,7 +7,8 @@ use tallyguard_enclave::Dir;
 pub const MAX_KEY: usize = 1 << 10;
 /// The longest value, in bytes.
 pub const MAX_VALUE: usize = 1 << 20;
-/// The sum of a volume's keys and values.
+/// The sum of the keys and values of a volume that [never spills](crate::SpillLimits::NEVER). Only its disk
+/// limits any other.
 pub const MAX_LIVE: usize = 256 << 20;
 /// The sum of the keys and values that one transaction writes, with 6 bytes more for each.
 pub const MAX_TRANSACTION: usize = 64 << 20;
@@ -29,7 +30,7 @@ pub const MAX_DIRECTORY: usize = Dir::MAX_ENTRIES / 4;
 pub struct VolumeUsage {
     /// How many keys it has.
     pub keys: usize,
-    /// The sum of its keys and values, which may reach [`MAX_LIVE`].
+    /// The sum of its keys and values.
     pub bytes: usize,
 }
 

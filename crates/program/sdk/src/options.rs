@@ -1,5 +1,6 @@
 //! A volume's settings, and the tick that its timeout is counted in.
 
+use crate::SpillLimits;
 use std::time::Duration;
 
 /// A volume reads no clock. It counts ticks, and only to resend and to give up waiting.
@@ -20,6 +21,8 @@ pub struct Options {
     pub checkpoint_after: usize,
     /// The most memory for blocks that were read from segments. A volume that has none uses none.
     pub cache_bytes: usize,
+    /// When data moves from memory to segments.
+    pub spills: SpillLimits,
 }
 
 impl Default for Options {
@@ -28,6 +31,7 @@ impl Default for Options {
             timeout: Duration::from_secs(10),
             checkpoint_after: 32 << 10,
             cache_bytes: 128 << 20,
+            spills: SpillLimits::DEFAULT,
         }
     }
 }

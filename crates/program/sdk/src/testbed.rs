@@ -2,8 +2,8 @@
 //!
 //! The handshake, the frames, the sealing and the record's rules are the real ones.
 
+use crate::{BlockSource, Options, SegmentFault, TICK, bare, blocking};
 use crate::{Completion, Disk, DiskOp, DiskReply, DiskResult, Error, FileName, Inbox, Link};
-use crate::{Options, TICK, bare, blocking};
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::path::Path;
@@ -66,16 +66,17 @@ impl Files {
             DiskOp::Trim { file, length } => {
                 self.0.entry(file).and_modify(|held| held.truncate(length as usize));
             }
+            DiskOp::CheckSegments { segments, depth } => {
+                return Ok(SegmentFault::reply(&segments, depth, |file| self.0.get(&file)));
+            }
             DiskOp::Sync(_) | DiskOp::Repair | DiskOp::Check { .. } | DiskOp::StartAfresh => {}
         }
         Ok(DiskReply::Done)
     }
+}
 
-    /// For [`Disk::read_block`].
-    ///
-    /// # Errors
-    /// If the file is missing, or too short.
-    pub fn read_block(&self, file: FileName, offset: u32, length: u32) -> io::Result<Vec<u8>> {
+impl BlockSource for Files {
+    fn read_block(&self, file: FileName, offset: u32, length: u32, _: Hash) -> io::Result<Vec<u8>> {
         let rest = self.0.get(&file).ok_or(ErrorKind::NotFound)?.get(offset as usize..);
         let block = rest.and_then(|rest| rest.get(..length as usize));
         Ok(block.ok_or(ErrorKind::UnexpectedEof)?.to_vec())
@@ -110,8 +111,14 @@ impl Disk for MemoryDisk {
         });
     }
 
-    fn read_block(&self, file: FileName, offset: u32, length: u32, _: Hash) -> io::Result<Vec<u8>> {
-        self.files().read_block(file, offset, length)
+    fn read_block(
+        &self,
+        file: FileName,
+        offset: u32,
+        length: u32,
+        hash: Hash,
+    ) -> io::Result<Vec<u8>> {
+        self.files().read_block(file, offset, length, hash)
     }
 }
 

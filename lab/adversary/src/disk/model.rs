@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
-use tallyguard_sdk::{DiskOp, DiskReply, DiskResult, FileName};
+use tallyguard_sdk::{DiskOp, DiskReply, DiskResult, FileName, SegmentFault};
 
 const SECTOR: usize = 512;
 /// A removal reaches the disk by itself after this many syncs, as a journal's commit would bring
@@ -137,6 +137,10 @@ impl ModelDisk {
         self.lock().files.get(&name).map(|file| file.flaw)
     }
 
+    pub fn names(&self) -> Vec<FileName> {
+        self.lock().files.keys().copied().collect()
+    }
+
     pub fn has_flaws(&self) -> bool {
         self.lock().files.values().any(|file| file.flaw.is_some())
     }
@@ -203,6 +207,12 @@ impl Directory {
                 owed = Owed::Append { file, end, created: offset == 0 };
             }
             DiskOp::Sync(files) => owed = Owed::Sync(files.names()),
+            DiskOp::CheckSegments { segments, depth } => {
+                let named =
+                    |name| self.files.get(&name).filter(|it| it.flaw != Some(Flaw::Missing));
+                let read = |name| named(name).map(|file| file.read(0, usize::MAX));
+                reply = Ok(SegmentFault::reply(&segments, depth, read));
+            }
             // This disk writes no zeros ahead, and puts off each repair until the next append.
             DiskOp::Trim { .. } | DiskOp::Repair | DiskOp::Check { .. } | DiskOp::StartAfresh => {}
             DiskOp::Remove(files) => {

@@ -47,13 +47,19 @@ impl Disk for Slowed {
     fn submit(&self, op: DiskOp, done: Completion) {
         let access = match op {
             DiskOp::Append { .. } | DiskOp::Sync(_) | DiskOp::Repair => Access::Sync,
-            DiskOp::Read { .. } | DiskOp::Check { .. } => Access::Read,
+            DiskOp::Read { .. } | DiskOp::Check { .. } | DiskOp::CheckSegments { .. } => {
+                Access::Read
+            }
             DiskOp::List { .. } | DiskOp::Trim { .. } | DiskOp::Remove(_) | DiskOp::StartAfresh => {
                 return self.disk.submit(op, done);
             }
         };
         let held = HeldOp { disk: self.disk.clone(), access, op, done };
         self.port.post(Event::DiskAsked(Box::new(held)));
+    }
+
+    fn room(&self) -> u64 {
+        self.disk.room()
     }
 
     fn note(&self, news: News) {

@@ -15,7 +15,6 @@ const MAX_RATE: f64 = 1e8;
 const MAX_SKEW: f64 = 100.0;
 const SHORTEST_FLAP: Duration = Duration::from_millis(1);
 const MAX_VALUE: usize = 1 << 20;
-const MAX_LIVE: usize = 256 << 20;
 
 /// Which table of the file holds a key.
 #[derive(Debug, Clone, Copy)]
@@ -104,8 +103,6 @@ fn fleet(Workload { fleet, .. }: &Workload) -> Checked {
     let [least, most] = fleet.value_bytes;
     place.within("value_bytes", most, 0..=MAX_VALUE)?;
     place.require("value_bytes", least <= most, "must give the smaller size first")?;
-    let fits = !fleet.prefill || fleet.keys_per_volume as usize * (least + most) / 2 <= MAX_LIVE;
-    place.require("prefill", fits, "would put more than the 256 MiB that fit into a volume")?;
     place.require("timeout_s", !fleet.timeout_s.0.is_zero(), "must be above 0")
 }
 

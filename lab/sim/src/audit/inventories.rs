@@ -15,7 +15,7 @@ type Readings = Rc<Vec<(u64, Needs)>>;
 pub struct Inventories {
     writers: BTreeMap<ProgramId, Writing>,
     states: BTreeMap<Digest, (Needs, Readings)>,
-    /// By its hash in an inventory: each whole checkpoint, and each log up to each record.
+    /// By its hash in an inventory: each whole checkpoint or segment, and each log up to each record.
     parts: BTreeMap<[u8; 32], Part>,
 }
 
@@ -27,7 +27,8 @@ struct Writing {
     epoch: u64,
     readings: Readings,
     log: Option<LogScanner>,
-    checkpoint: Vec<u8>,
+    /// The checkpoint and the segments that it has begun.
+    unfinished: BTreeMap<FileName, Vec<u8>>,
 }
 
 struct Part {
@@ -73,13 +74,15 @@ impl Inventories {
                 self.states.insert(record.digest, (record.needs(), writing.readings.clone()));
             }
             DiskOp::Append { file, offset, ref bytes, ends } => {
-                writing.checkpoint.truncate(offset as usize);
-                writing.checkpoint.extend(bytes);
+                let written = writing.unfinished.entry(file).or_default();
+                written.truncate(offset as usize);
+                written.extend(bytes);
                 let Ends::File(hash) = ends else { return Ok(()) };
-                let listed = Listed { file, length: writing.checkpoint.len() as u64, hash };
+                let whole = writing.unfinished.remove(&file).unwrap_or_default();
+                let listed = Listed { file, length: whole.len() as u64, hash };
                 let mut check = FileCheck::new(volume, listed);
-                check.feed(&writing.checkpoint);
-                let header = writing.checkpoint.first_chunk().expect("it has a header");
+                check.feed(&whole);
+                let header = whole.first_chunk().expect("it has a header");
                 let to = check.finish().and(tallyguard_layout::block::digest_in(header));
                 let to = to.map_err(|damage| format!("{file} {damage}"))?;
                 self.parts.insert(hash.0, Part { listed, from: Digest::EMPTY, to });
@@ -97,7 +100,12 @@ impl Inventories {
                 let (needs, readings) = state.cloned().unwrap_or_default();
                 writing.epoch = epoch;
                 // Past a damaged checkpoint, a boot goes back to files that could have been deleted.
-                if !needs.files().map(|it| it.file).eq(writing.sources.iter().copied()) {
+                if !needs
+                    .files()
+                    .map(|it| it.file)
+                    .filter(|it| !it.is_segment())
+                    .eq(writing.sources.iter().copied())
+                {
                     return Ok(());
                 }
                 writing.readings = readings;
@@ -109,12 +117,15 @@ impl Inventories {
                 self.writers.remove(&id);
                 return Ok(());
             }
+            _ => return Ok(()),
         };
         let mut reached = Digest::EMPTY;
         for listed @ Listed { file, .. } in needs.files() {
             let part = self.parts.get(&listed.hash.0);
-            let part = part.filter(|it| it.listed == listed && it.from == reached);
-            reached = part.ok_or_else(|| format!("the inventory has a gap before {file}"))?.to;
+            let follows = |it: &Part| file.is_segment() || it.from == reached;
+            let part = part.filter(|it| it.listed == listed && follows(it));
+            let part = part.ok_or_else(|| format!("the inventory has a gap before {file}"))?;
+            reached = if file.is_segment() { reached } else { part.to };
             if writing.readings.iter().any(|(epoch, earlier)| earlier.is_dead(file, *epoch)) {
                 return Err(format!("a head needs {file}, which was dead"));
             }

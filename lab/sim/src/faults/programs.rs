@@ -22,6 +22,8 @@ pub enum ProgramFault {
     FailSyncs,
     /// Damages a file that its next boot needs.
     Damage,
+    /// Damages a segment for a while.
+    DamageSegment,
     WarpClock,
     /// Gives it a standby.
     StandBy,
@@ -60,6 +62,7 @@ impl World {
             }
             ProgramFault::Damage if self.rng.chance(0.5) => self.damage_a_file(id),
             ProgramFault::Damage => self.amid_a_write(id, move |world| world.damage_a_file(id)),
+            ProgramFault::DamageSegment => self.damage_a_segment(id),
             ProgramFault::StandBy => self.launch_standby(volume),
             ProgramFault::WarpClock => self.programs[id].tick = ms(self.rng.one_of(&[2, 20, 700])),
         }

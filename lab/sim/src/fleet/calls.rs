@@ -1,5 +1,6 @@
 //! What programs ask of their volumes, and the history of what they are told.
 
+use super::segments::ModelBlocks;
 use super::{Program, ProgramId};
 use crate::hard::Hard;
 use crate::world::{World, log};
@@ -13,6 +14,8 @@ const KEYS: [&str; 4] = ["a", "b", "c", "d"];
 pub struct Waiting {
     ticket: Ticket,
     line: usize,
+    /// Why a read could not be made. It counts if the ticket succeeds.
+    unreadable: Option<Error>,
 }
 
 /// A value is its tag, padded with spaces.
@@ -20,7 +23,7 @@ fn tag(value: &[u8]) -> String {
     value.trim_ascii_end().escape_ascii().to_string()
 }
 
-fn content(view: &View) -> Content {
+pub(super) fn content(view: &View) -> Content {
     view.scan("").map(|(key, value)| (tag(key), tag(value))).collect()
 }
 
@@ -28,30 +31,37 @@ impl World {
     pub fn make_any_call(&mut self, id: ProgramId) {
         match self.rng.within(0..3) {
             _ if !self.programs[id].has_booted => {}
+            0 if self.plan.spills() && self.rng.chance(0.1) => self.begin_a_long_read(id),
             0 => self.read_a_key(id),
             _ => self.write_a_key(id),
         }
     }
 
-    pub fn read_a_key(&mut self, id: ProgramId) {
+    /// A few keys would fit one segment.
+    fn any_key(&mut self) -> String {
         let key = self.rng.one_of(&KEYS);
-        let read = self.instance(id).read(|view| view.get(key).map(tag));
-        let value = read.as_ref().ok().and_then(|(value, _)| value.clone());
-        let line = self.begin(id, Op::Read { key: key.into(), value });
-        self.wait_for(id, line, read.map(|(_, ticket)| ticket));
+        if self.plan.spills() { format!("{key}{}", self.rng.within(0..6)) } else { key.into() }
+    }
+
+    pub fn read_a_key(&mut self, id: ProgramId) {
+        let (key, blocks) = (self.any_key(), ModelBlocks(self.disk(id)));
+        let read = self.instance(id).read_through(&blocks, |view| view.get(&key).map(tag));
+        let found = read.as_ref().map_or(Ok(None), |(found, _)| found.clone());
+        let line = self.begin(id, Op::Read { key, value: found.clone().unwrap_or_default() });
+        self.wait_for(id, line, read.map(|(_, ticket)| ticket), found.err());
     }
 
     pub fn write_a_key(&mut self, id: ProgramId) {
         self.programs[id].writes += 1;
-        let (seq, key) = (self.programs[id].writes, self.rng.one_of(&KEYS));
+        let (seq, key) = (self.programs[id].writes, self.any_key());
         let value = self.rng.chance(0.85).then(|| format!("{id}.{seq}"));
         let width = self.rng.one_of(&[0, 0, 40, 700]);
         let taken = self.instance(id).transact(|transaction| match &value {
-            Some(value) => transaction.put(key, format!("{value:width$}")),
-            None => transaction.delete(key),
+            Some(value) => transaction.put(&key, format!("{value:width$}")),
+            None => transaction.delete(&key),
         });
-        let line = self.begin(id, Op::Write { seq, key: key.into(), value, counter: None });
-        self.wait_for(id, line, taken.and_then(|(result, ticket)| result.map(|()| ticket)));
+        let line = self.begin(id, Op::Write { seq, key, value, counter: None });
+        self.wait_for(id, line, taken.and_then(|(result, ticket)| result.map(|()| ticket)), None);
     }
 
     pub fn begin_boot(&mut self, id: ProgramId) {
@@ -73,9 +83,15 @@ impl World {
         self.history.len() - 1
     }
 
-    fn wait_for(&mut self, id: ProgramId, line: usize, taken: Result<Ticket, Error>) {
+    fn wait_for(
+        &mut self,
+        id: ProgramId,
+        line: usize,
+        taken: Result<Ticket, Error>,
+        unreadable: Option<Error>,
+    ) {
         match taken {
-            Ok(ticket) => self.programs[id].waiting.push(Waiting { ticket, line }),
+            Ok(ticket) => self.programs[id].waiting.push(Waiting { ticket, line, unreadable }),
             Err(error) => self.end(line, Err(error)),
         }
         self.drive(id, |_| {});
@@ -104,15 +120,20 @@ impl World {
             self.programs[id].booting = None;
             self.programs[id].has_booted = booted.is_ok();
             self.end(line, booted.map(|booted| booted.counter));
-            if let Ok((shown, _)) = self.instance(id).read(content)
-                && let Op::Boot { content, .. } = &mut self.history[line].op
-            {
-                *content = Some(shown);
+            let blocks = ModelBlocks(self.disk(id));
+            match (self.instance(id).read_through(&blocks, content), &mut self.history[line].op) {
+                (Ok((Ok(shown), _)), Op::Boot { content, .. }) => *content = Some(shown),
+                (Ok((Err(error), _)), _) => self.audit_failed_read(id, &error, false),
+                _ => {}
             }
         }
         for waiting in std::mem::take(&mut self.programs[id].waiting) {
             match self.instance(id).outcome(&waiting.ticket) {
-                Some(result) => {
+                Some(mut result) => {
+                    if let (Ok(_), Some(error)) = (&result, waiting.unreadable) {
+                        self.audit_failed_read(id, &error, true);
+                        result = Err(error);
+                    }
                     self.programs[id].acks += u64::from(result.is_ok());
                     if let (Ok(_), &Op::Write { seq, .. }) =
                         (&result, &self.history[waiting.line].op)

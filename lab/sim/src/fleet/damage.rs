@@ -66,6 +66,12 @@ impl World {
         let (disk, watch) = (self.disk(id), &mut self.programs[id].damage);
         let mut made = None;
         match op {
+            DiskOp::Append { file, .. } if file.is_segment() => return false,
+            DiskOp::Remove(files)
+                if !files.is_empty() && files.iter().all(|it| it.is_segment()) =>
+            {
+                return false;
+            }
             DiskOp::Append { file, offset: 0, .. } => made = Some(*file),
             DiskOp::Remove(files) => watch.needed.retain(|file| !files.contains(file)),
             DiskOp::Append { .. } | DiskOp::Check { .. } => {}

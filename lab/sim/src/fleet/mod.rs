@@ -6,6 +6,7 @@ mod host;
 mod network;
 mod program;
 mod relay;
+mod segments;
 mod standby;
 mod volume;
 

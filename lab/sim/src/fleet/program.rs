@@ -2,6 +2,7 @@
 
 use super::calls::Waiting;
 use super::damage::DamageWatch;
+use super::segments::SegmentWatch;
 use crate::hard::Hard;
 use crate::keys;
 use crate::world::{Event, World, log};
@@ -42,6 +43,7 @@ pub struct Program {
     pub claimed_in: Option<usize>,
     pub appending: usize,
     pub damage: DamageWatch,
+    pub segments: SegmentWatch,
     pub tick: Duration,
     /// What has piled up since it was paused.
     pub held: Option<Vec<Event>>,
@@ -86,6 +88,7 @@ impl World {
             entropy: keys::secret(&id),
             purpose,
             group: None,
+            checks_later: false,
         };
         // Whoever has a revoked machine's secrets goes on trying them.
         let is_thief = !of.revoked_machines.is_empty() && !self.is_calm() && self.rng.chance(0.4);
@@ -116,6 +119,7 @@ impl World {
             claimed_in: None,
             appending: 0,
             damage: DamageWatch::default(),
+            segments: SegmentWatch::default(),
             tick: TICK,
             held: None,
             stonewalled_until: Duration::ZERO,
@@ -162,6 +166,10 @@ impl World {
             input(world.instance(id));
             while let Some(news) = world.instance(id).next_news() {
                 world.audit_news(id, news);
+                world.audit_news_of_segments(id, news);
+            }
+            while let Some(job) = world.instance(id).next_job() {
+                world.start_job(id, job);
             }
             while let Some(output) = world.instance(id).next_output() {
                 match output {
@@ -207,6 +215,7 @@ impl World {
     pub fn kill_program(&mut self, id: ProgramId) {
         log!(self, "program {id} ends");
         self.mend_damage(id);
+        self.note_end_of_builds(id);
         self.programs[id].core = None;
         self.programs[id].held = None;
         let (agent, now) = (self.volumes[self.programs[id].volume].agent, self.instant());
@@ -233,6 +242,7 @@ impl World {
 
     fn submit(&mut self, id: ProgramId, lane: Lane, op: DiskOp) {
         self.audit_disk_op(id, &op);
+        self.watch_segments(id, lane, &op);
         let delay = self.rng.up_to(self.plan.sync / 2);
         self.after(delay, move |world| {
             world.on_program(id, move |world| world.start(id, lane, op))

@@ -5,12 +5,14 @@ use crate::hard::Hard;
 use crate::mesh::{NodeId, Recipient};
 use crate::rng::ms;
 use crate::world::World;
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tallyguard_adversary::disk::{ModelDisk, Snapshot};
 use tallyguard_protocol::frame::Request;
 use tallyguard_protocol::ids::{MachineTag, OwnerId, VolumeId};
 use tallyguard_protocol::record::Command;
 use tallyguard_protocol::testbed::authenticated;
+use tallyguard_sdk::FileName;
 
 pub struct Volume {
     pub name: String,
@@ -30,6 +32,8 @@ pub struct Volume {
     pub owner: Option<ProgramId>,
     /// What the host has kept for later.
     pub snapshots: Vec<Snapshot>,
+    /// Each that has ever been damaged, on any disk, and when that last happened.
+    pub damaged_segments: BTreeMap<FileName, Duration>,
     pub stalled_until: Duration,
     pub full_until: Duration,
     /// Until this, any of its syncs may fail.
@@ -57,6 +61,7 @@ impl World {
             true_disk: 0,
             owner: None,
             snapshots: vec![Snapshot::default()],
+            damaged_segments: BTreeMap::new(),
             stalled_until: Duration::ZERO,
             full_until: Duration::ZERO,
             failing_until: Duration::ZERO,

@@ -20,6 +20,8 @@ mod seeds;
 #[cfg(debug_assertions)]
 mod shrunk;
 #[cfg(debug_assertions)]
+mod spills;
+#[cfg(debug_assertions)]
 mod standbys;
 #[cfg(debug_assertions)]
 mod tags;
@@ -28,6 +30,8 @@ mod tags;
 const SEEDS: std::ops::Range<u64> = 0..2700;
 const NEED_KEEPERS: std::ops::RangeInclusive<crate::Hard> =
     crate::Hard::Resumed..=crate::Hard::ResumeTriedAfterRecovery;
+const NEED_SPILLS: std::ops::RangeInclusive<crate::Hard> =
+    crate::Hard::Spilled..=crate::Hard::SegmentRepaired;
 
 /// A seed's story without keepers. `parking` plays those with them.
 #[cfg(debug_assertions)]

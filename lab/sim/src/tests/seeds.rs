@@ -1,5 +1,5 @@
 use super::rare_states::RARE;
-use super::{NEED_KEEPERS, SEEDS};
+use super::{NEED_KEEPERS, NEED_SPILLS, SEEDS};
 use crate::keys::{RELEASES, TESTBED};
 use crate::plan::Plan;
 use crate::rng::SeededRng;
@@ -16,8 +16,9 @@ use tallyguard_protocol::planted::Bug;
 fn thousands_of_seeds_keep_every_promise_and_reach_every_hard_state() {
     let summary = sweep_as(SEEDS, Limits::Usual, |_| false, |_| {});
     assert!(summary.failures.is_empty(), "{summary}");
-    let mut states =
-        Hard::ALL.iter().filter(|&state| !NEED_KEEPERS.contains(state) && !RARE.contains(state));
+    let mut states = Hard::ALL.iter().filter(|&state| {
+        !NEED_KEEPERS.contains(state) && !NEED_SPILLS.contains(state) && !RARE.contains(state)
+    });
     assert!(states.all(|state| summary.hard_states[state] > 0), "{summary}");
 }
 

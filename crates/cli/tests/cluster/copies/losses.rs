@@ -112,7 +112,7 @@ fn a_manifest_with_one_copy_cannot_take_the_volume_even_with_a_stores_files() {
     let disk = crate::support::copy_files(&kept, &mesh.scratch("disk"));
     let mut thief = mesh.kv("ledger", &disk);
     assert!(thief.boot["message"].as_str().unwrap().contains("names none"), "{}", thief.boot);
-    assert_ne!(thief.finish(), Some(0));
+    assert_eq!(thief.finish(), Some(5));
     owner.put("key", "still the owner's");
 }
 

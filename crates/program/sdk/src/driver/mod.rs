@@ -4,6 +4,7 @@
 //! the lock, steps the instance, and then carries out what it asked for with the lock released.
 
 mod host;
+mod jobs;
 mod lock;
 mod pool;
 mod reads;
@@ -18,6 +19,7 @@ use crate::disk::{DiskOp, Lane, News};
 use crate::instance::{BareInstance, Booted, Instance, Launch, Output, Purpose, Ticket};
 use crate::recovery_watch::{HintedGenerations, RecoveryWatch};
 use crate::{Error, Options, check_process};
+use jobs::{JobThreads, LayerChores};
 use lock::{BodyLock, Locked};
 use reads::{OpenSnapshots, ReadAids};
 use smallvec::SmallVec;
@@ -49,13 +51,18 @@ pub(crate) struct Driver {
     disk: Option<Box<dyn Disk>>,
     /// None only while this is dropped.
     link: Option<Box<dyn Link>>,
+    job_threads: JobThreads,
 }
 
 impl Drop for Driver {
     fn drop(&mut self) {
         // Their destructors would speak to the parent's threads.
         if check_process().is_err() {
-            std::mem::forget((self.disk.take(), self.link.take()));
+            std::mem::forget((
+                self.disk.take(),
+                self.link.take(),
+                std::mem::take(&mut self.job_threads),
+            ));
         }
     }
 }
@@ -149,7 +156,7 @@ impl Driver {
         });
         let driver = Arc::new_cyclic(|driver| {
             link.attach(Inbox(driver.clone()));
-            let (turn, has_dropped_write) = Default::default();
+            let (turn, has_dropped_write, job_threads) = Default::default();
             let read_aids = OnceLock::new();
             Self {
                 state,
@@ -158,6 +165,7 @@ impl Driver {
                 cache_bytes,
                 has_dropped_write,
                 disk,
+                job_threads,
                 link: Some(Box::new(link)),
             }
         });
@@ -234,7 +242,10 @@ impl Driver {
                 effects.extend((news == News::WritesWait(true)).then_some(DriverEffect::Hurry));
             }
         }
+        let chores = LayerChores::take(&mut state);
         drop(state);
+        // First, so that no caller which the boot wakes finds the room unknown.
+        self.do_chores(chores);
         let link = self.link();
         for effect in effects {
             match effect {

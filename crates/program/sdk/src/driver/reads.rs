@@ -57,7 +57,11 @@ impl BlockSource for Arc<Driver> {
             .read_block(file, offset, length, hash)
     }
 
-    fn note_damage(&self, _failure: &ReadFailure) {}
+    /// This thread may be in a body, and so may not take the lock.
+    fn note_damage(&self, &ReadFailure { file, .. }: &ReadFailure) {
+        let driver = self.clone();
+        self.read_on_pool(move || driver.tell(|state| state.instance.segment_failed(file)));
+    }
 }
 
 struct BodyMark(usize);

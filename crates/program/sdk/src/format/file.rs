@@ -16,8 +16,8 @@ use tallyguard_protocol::ids::Digest;
 const _: () = assert!(MAX_TRANSACTION + (4 << 20) + 2 * Inventory::MAX_LEN <= block::MAX_LEN);
 
 /// A record with an inventory ends with the list of runs, and then that list's length. It is sealed,
-/// since it would hold users' keys. This is the empty one.
-pub(super) const NO_RUNS: [u8; 4] = 0_u32.to_le_bytes();
+/// since it holds users' keys.
+pub(super) type RunsLength = u32;
 
 pub(super) struct Cipher {
     key: BlockCipher,
@@ -86,7 +86,7 @@ impl Block {
     }
 
     pub fn for_record(entries: usize) -> Self {
-        Self::starting_at(FRAMING_LEN + Clear::FIXED_LEN, entries + NO_RUNS.len())
+        Self::starting_at(FRAMING_LEN + Clear::FIXED_LEN, entries + size_of::<RunsLength>())
     }
 
     fn starting_at(start: usize, capacity: usize) -> Self {
@@ -98,6 +98,13 @@ impl Block {
     /// For appending only.
     pub fn buffer(&mut self) -> &mut Vec<u8> {
         &mut self.bytes
+    }
+
+    /// Ends a record's entries with the list of runs.
+    pub(super) fn add_runs(&mut self, runs: &[u8]) {
+        let bytes = self.bytes.with_room(runs.len() + size_of::<RunsLength>() + TAG_LEN);
+        bytes.extend_from_slice(runs);
+        bytes.extend((runs.len() as RunsLength).to_le_bytes());
     }
 
     pub fn plaintext(&self) -> &[u8] {

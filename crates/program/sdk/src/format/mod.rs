@@ -16,6 +16,7 @@ use tallyguard_protocol::ids::VolumeId;
 use tallyguard_protocol::keys::Secret;
 
 /// What one instance seals and opens its volume's files with.
+#[derive(Clone)]
 pub(crate) struct Keys {
     volume: VolumeId,
     files: Secret,

@@ -160,16 +160,9 @@ impl Reader {
         let entries = self.cipher.open(block, scanned.clear_len)?;
         *last = scanned.digest;
         let (digest, acked) = (scanned.digest, scanned.acked);
-        let record = OpenedRecord {
-            digest,
-            acked,
-            entries,
-            checkpoint_hash: None,
-            group: None,
-            rests_on_more: false,
-        };
+        let record = OpenedRecord { digest, acked, entries, checkpoint_hash: None, lists: None };
         match scanned.has_inventory {
-            true => record.with_lists(self.file, &scanned.inventory).map(Some),
+            true => record.with_lists(self.file, scanned.inventory).map(Some),
             false => Ok(Some(record)),
         }
     }

@@ -1,7 +1,8 @@
 //! What a boot learns from one record, in any version.
 
-use super::file::NO_RUNS;
-use tallyguard_layout::{Damage, FileName, GroupId, Inventory, Witness, counter_of};
+use super::file::RunsLength;
+use std::sync::Arc;
+use tallyguard_layout::{Damage, FileName, Inventory, Witness, counter_of};
 use tallyguard_protocol::ids::{Digest, Hash};
 
 /// A record whose tag is right. Only its digest can show that it is the volume's true one.
@@ -12,10 +13,8 @@ pub(crate) struct OpenedRecord<'a> {
     pub entries: &'a [u8],
     /// What `Reader::checkpoint_hash` gives for the checkpoint that this record's log starts from.
     pub checkpoint_hash: Option<Hash>,
-    /// That of its own inventory.
-    pub group: Option<GroupId>,
-    /// It names segments, so these files alone are not the whole volume.
-    pub rests_on_more: bool,
+    /// Its own inventory, and the list of runs that goes with that.
+    pub lists: Option<(Arc<Inventory>, &'a [u8])>,
 }
 
 impl OpenedRecord<'_> {
@@ -24,11 +23,15 @@ impl OpenedRecord<'_> {
     }
 
     /// Of a record of `log` that has `inventory`, and whose entries are still followed by its list of runs.
-    pub(super) fn with_lists(self, log: FileName, inventory: &Inventory) -> Result<Self, Damage> {
-        let (entries, runs) = self.entries.split_last_chunk().ok_or(Damage::Unsealed)?;
-        let has_segments = inventory.files.iter().any(|listed| listed.file.is_segment());
-        let rests_on_more = *runs != NO_RUNS || has_segments;
+    pub(super) fn with_lists(
+        self,
+        log: FileName,
+        inventory: Arc<Inventory>,
+    ) -> Result<Self, Damage> {
+        let (rest, length) = self.entries.split_last_chunk().ok_or(Damage::Unsealed)?;
+        let end = rest.len().checked_sub(RunsLength::from_le_bytes(*length) as usize);
+        let (entries, runs) = rest.split_at(end.ok_or(Damage::Unsealed)?);
         let checkpoint_hash = inventory.get(log.its_checkpoint()).map(|listed| listed.hash);
-        Ok(Self { entries, checkpoint_hash, rests_on_more, group: inventory.group, ..self })
+        Ok(Self { entries, checkpoint_hash, lists: Some((inventory, runs)), ..self })
     }
 }

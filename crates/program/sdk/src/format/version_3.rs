@@ -52,8 +52,7 @@ impl Version3 {
             acked: acked.map(u64::from_le_bytes),
             entries,
             checkpoint_hash: checkpoint_hash.map(Hash),
-            group: None,
-            rests_on_more: false,
+            lists: None,
         })
     }
 }

@@ -1,7 +1,7 @@
 //! Seals new files, and knows what an inventory must say of each.
 
 use super::Keys;
-use super::file::{Block, Cipher, NO_RUNS};
+use super::file::{Block, Cipher};
 use crate::disk::{DiskOp, Ends};
 use tallyguard_layout::{Clear, FileName, Listed, LogChain};
 use tallyguard_protocol::ids::{Digest, Hash};
@@ -74,13 +74,20 @@ impl RecordWriter {
         Self { file, cipher, chain: LogChain::new(keys.volume, file), header, length: 0 }
     }
 
-    /// Seals the record that follows `tip`, and moves that on to the record's digest.
-    pub fn append(&mut self, tip: &mut Digest, clear: &Clear, mut entries: Block) -> DiskOp {
+    /// Seals the record that follows `tip`, and moves that on to the record's digest. The list of
+    /// `runs` goes only with an inventory.
+    pub fn append(
+        &mut self,
+        tip: &mut Digest,
+        clear: &Clear,
+        mut entries: Block,
+        runs: &[u8],
+    ) -> DiskOp {
         let (fixed, inventory) = clear.encode();
         let mut bytes = if inventory.is_empty() {
             self.cipher.seal(&fixed, entries)
         } else {
-            entries.buffer().extend(NO_RUNS);
+            entries.add_runs(runs);
             self.cipher.seal(&[&fixed[..], &inventory].concat(), entries)
         };
         if !self.header.is_empty() {

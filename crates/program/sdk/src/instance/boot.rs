@@ -9,13 +9,16 @@ use super::claimant::Claimant;
 use super::group::check_group;
 use super::load::{LoadStep, Loader};
 use super::replay::Loaded;
+use super::segment_check::{SegmentCheck, UnsoundSegments};
 use super::survey::{FileSurvey, Findings};
 use super::{Launch, Purpose};
-use crate::disk::{BootFiles, DiskOp, DiskReply, FileKind, FileName, GroupId};
+use crate::disk::{BootFiles, DiskOp, DiskReply, FileKind, FileName, GroupId, SegmentDepth};
 use crate::format::Keys;
 use crate::format::chain::{counter_of, labelled};
 use crate::limits::MAX_FILES;
-use crate::{Code, Error, Refusal};
+use crate::{Code, Error, Options, Refusal};
+use tallyguard_layout::Listed;
+use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::Record;
 
 /// What the outstanding disk operation is for.
@@ -24,6 +27,8 @@ enum CheckStage {
     Surveying(Box<FileSurvey>),
     Loading(Box<Loader>),
     Bootable,
+    /// With the refusal of a load that found a whole state, but not the head's.
+    Segments(Option<Error>),
     Syncing,
     /// A standby's disk is letting go of the files.
     Releasing,
@@ -38,6 +43,9 @@ pub(super) struct DiskCheck {
     /// Whether the disk wants to write the state's files afresh.
     pub is_doubted: bool,
     pub group: Option<GroupId>,
+    pub options: Options,
+    /// None with copies, whose receipts stand for it.
+    segments: Option<SegmentCheck>,
     purpose: Purpose,
     stage: CheckStage,
     head: Record,
@@ -53,13 +61,22 @@ pub(super) struct DiskCheck {
 type CheckProgress = Result<Option<DiskOp>, Error>;
 
 impl DiskCheck {
-    pub fn new(keys: Keys, &Launch { purpose, group, .. }: &Launch) -> Self {
+    pub fn new(
+        keys: Keys,
+        &Launch { purpose, group, checks_later, .. }: &Launch,
+        options: Options,
+    ) -> Self {
+        let hashes = !checks_later || purpose == Purpose::Verify;
+        let depth = if hashes { SegmentDepth::Hash } else { SegmentDepth::Length };
+        let checks = group.is_none() && !Bug::BootSkipsSegments.is_planted();
         Self {
+            segments: checks.then(|| SegmentCheck::new(depth)),
             keys,
             loaded: Loaded::default(),
             findings: Findings::default(),
             is_doubted: false,
             group,
+            options,
             purpose,
             stage: CheckStage::Listing,
             head: Record::UNBORN,
@@ -68,6 +85,10 @@ impl DiskCheck {
             bootable: BootableCheck::default(),
             lacked_a_file: false,
         }
+    }
+
+    pub fn leaves_segments_unread(&self) -> bool {
+        self.segments.as_ref().is_some_and(|check| !check.hashes())
     }
 
     /// Starts a check if there is a new head.
@@ -116,6 +137,16 @@ impl DiskCheck {
                 self.bootable.take(&self.keys, &mut self.loaded, bytes);
                 return self.continue_bootable(claimant);
             }
+            (CheckStage::Segments(_), DiskReply::Unfinished) => {
+                return Ok(self.segments.as_ref().map(SegmentCheck::op));
+            }
+            (CheckStage::Segments(refusal), reply @ (DiskReply::Done | DiskReply::Unsound(_))) => {
+                let faults = if let DiskReply::Unsound(faults) = reply { faults } else { vec![] };
+                let checked =
+                    self.segments.as_mut().map_or(Ok(()), |check| check.end(&faults, &self.files));
+                let refusal = refusal.take();
+                return self.judge(refusal, checked, claimant);
+            }
             (CheckStage::Syncing, DiskReply::Changed) => {
                 self.forget_state();
                 return claimant.check_again().and(Ok(None));
@@ -147,6 +178,13 @@ impl DiskCheck {
         let had_a_state = loader.is_some_and(|it| it.began_with_a_state());
         let refusal = match step {
             Ok(LoadStep::Read(read)) => return Ok(Some(read)),
+            // A spill has ended. The table would never shrink, and the new log is still short.
+            Ok(LoadStep::Done(loaded))
+                if had_a_state && loaded.recorded.is_some() && loaded.store.runs().is_layered() =>
+            {
+                drop(loaded);
+                return self.load_afresh(self.head, claimant);
+            }
             Ok(LoadStep::Done(loaded)) if had_a_state => {
                 (self.loaded, self.stage) = (*loaded, CheckStage::Bootable);
                 self.bootable.begin(!claimant.is_awaited());
@@ -161,6 +199,7 @@ impl DiskCheck {
         };
         // The loader says `Stale` only once it has replayed every log on the way to the head.
         let whole_to = loader.filter(|_| refusal.code() == Code::Stale).map(|it| it.reached());
+        let segments = loader.map(|it| it.segments()).unwrap_or_default();
         if self.may_have_passed_the_head(&refusal, claimant) {
             self.passed_head = Some(refusal);
             // No disk has this head, so the load ends `Stale` if the files are sound.
@@ -169,7 +208,11 @@ impl DiskCheck {
         }
         let is_whole = whole_to >= Some(counter_of(self.head.digest));
         claimant.note_catch_up(0);
-        claimant.judge(Err(self.passed_head.take().unwrap_or(refusal)), is_whole).and(Ok(None))
+        let refusal = self.passed_head.take().unwrap_or(refusal);
+        if is_whole {
+            return self.check_segments(segments, Some(refusal), claimant);
+        }
+        claimant.judge(Err(refusal), false).and(Ok(None))
     }
 
     fn forget_state(&mut self) {
@@ -195,15 +238,44 @@ impl DiskCheck {
     }
 
     fn end_well(&mut self, claimant: &mut Claimant) -> CheckProgress {
-        claimant.note_catch_up(self.loaded.new_bytes);
         if self.lacked_a_file {
-            claimant.check_again()?;
-        } else if claimant.judge(Ok(()), true)? {
-            // The files may be a copy that was never synced, and new writes will rest on it.
-            self.stage = CheckStage::Syncing;
-            return Ok(Some(DiskOp::Sync(self.loaded.files())));
+            claimant.note_catch_up(self.loaded.new_bytes);
+            return claimant.check_again().and(Ok(None));
         }
-        Ok(None)
+        self.check_segments(self.loaded.segments(), None, claimant)
+    }
+
+    /// The logs have led to a whole state that rests on `segments`. It is the head's, unless there is a `refusal`.
+    fn check_segments(
+        &mut self,
+        segments: Vec<Listed>,
+        refusal: Option<Error>,
+        claimant: &mut Claimant,
+    ) -> CheckProgress {
+        let mut check = self.segments.as_mut().filter(|_| !segments.is_empty());
+        let unhashed = check.as_mut().map_or(0, |check| check.begin(segments));
+        if refusal.is_none() {
+            claimant.note_catch_up(self.loaded.new_bytes + unhashed);
+        }
+        let Some(check) = check else { return self.judge(refusal, Ok(()), claimant) };
+        self.stage = CheckStage::Segments(refusal);
+        Ok(Some(check.op()))
+    }
+
+    fn judge(
+        &mut self,
+        refusal: Option<Error>,
+        segments: Result<(), UnsoundSegments>,
+        claimant: &mut Claimant,
+    ) -> CheckProgress {
+        let is_whole = segments.as_ref().err().is_none_or(|it| it.may_be_replaced);
+        let refusal = refusal.or(segments.err().map(|it| it.refusal));
+        if !claimant.judge(refusal.map_or(Ok(()), Err), is_whole)? {
+            return Ok(None);
+        }
+        // The files may be a copy that was never synced, and new writes will rest on it.
+        self.stage = CheckStage::Syncing;
+        Ok(Some(DiskOp::Sync(self.loaded.files())))
     }
 
     /// A busy owner can remove a head's files before a far boot hears of that head. The later ones can
@@ -228,7 +300,13 @@ impl DiskCheck {
         files.sort_unstable();
         claimant.note_listing(files == self.files)?;
         let head = counter_of(self.head.digest);
-        self.stage = CheckStage::Surveying(FileSurvey::new(files.clone(), head, claimant.witness));
+        // A segment is the volume's own if stores keep it, or an earlier head has listed it.
+        let listed = |file| self.loaded.inventory.as_ref().is_some_and(|it| it.get(file).is_some());
+        let is_own = |file: &FileName| file.is_segment() && (self.group.is_some() || listed(*file));
+        let (own, unknown) = files.iter().copied().partition(is_own);
+        let mut survey = FileSurvey::new(unknown, head, claimant.witness);
+        survey.findings.own = own;
+        self.stage = CheckStage::Surveying(survey);
         self.files = files;
         Ok(())
     }

@@ -30,6 +30,14 @@ pub(super) fn room_for_writes(free: usize, store: &Store, backlog_bytes: usize) 
     free.saturating_sub(backlog_bytes + store.encoded_bytes() + 2 * KEPT_FOR_DELETIONS as usize) / 2
 }
 
+pub(super) fn has_loose_files(files: usize) -> bool {
+    files > LOOSE_FILES
+}
+
+pub(super) fn has_too_many_files(files: usize) -> bool {
+    files >= MAX_FILES
+}
+
 pub(super) struct DiskBudget {
     checkpoint_after: usize,
     /// The last whole checkpoint, and every log since.
@@ -63,7 +71,7 @@ impl DiskBudget {
         let outgrown = bytes > store.live_bytes().max(threshold);
         let worth_it = self.records_since_snapshot >= threshold / BYTES_A_RECORD
             || bytes / FAR_PAST > threshold;
-        outgrown && worth_it || self.is_nearly_full(store, backlog_bytes) || files > LOOSE_FILES
+        outgrown && worth_it || self.is_nearly_full(store, backlog_bytes) || has_loose_files(files)
     }
 
     pub fn is_nearly_full(&self, store: &Store, backlog_bytes: usize) -> bool {
@@ -78,7 +86,7 @@ impl DiskBudget {
         let left = self.limit(store).saturating_sub(self.inherited_bytes);
         let held_back = (self.headroom(store).min(left) as f64 * PACED_SHARE * share_left) as usize;
         self.stored_bytes + bytes + held_back <= self.limit(store)
-            && files < MAX_FILES
+            && !has_too_many_files(files)
             && !self.has_uncounted_files
     }
 

@@ -1,7 +1,7 @@
 //! The calls that read and write a key-value volume.
 
 use super::{CallKind, Instance, Ticket};
-use crate::changes::{Changes, check_fit};
+use crate::changes::Changes;
 use crate::format::entry::KeyChange;
 use crate::segment::{BlockSource, SegmentReader};
 use crate::store::Store;
@@ -41,7 +41,7 @@ impl Instance {
     ) -> Result<(Result<T, E>, Ticket), Error> {
         let (owner, bare) = self.taking_writes()?;
         let result = ran.and_then(|(value, changes)| {
-            check_fit(changes.entries(), &owner.store)?;
+            owner.log.admit(changes.entries(), changes.erases, &owner.store)?;
             Ok((value, owner.commit(changes, bare)))
         });
         let wrote = matches!(result, Ok((_, true)));
@@ -52,7 +52,7 @@ impl Instance {
     /// Like [`Self::transact`] with a body that only makes `change`, which is then not copied first.
     pub(crate) fn set(&mut self, change: KeyChange) -> Result<(Result<(), Error>, Ticket), Error> {
         let (owner, bare) = self.taking_writes()?;
-        let fits = check_fit(std::iter::once(change), &owner.store);
+        let fits = owner.log.admit(std::iter::once(change), false, &owner.store);
         let result = fits.map(|()| owner.commit_one(change, bare));
         let kind = if result.is_ok() { CallKind::Write } else { CallKind::Read };
         Ok((result, self.take_call(kind)?))

@@ -65,6 +65,11 @@ impl Checkpoint {
         checkpoint
     }
 
+    /// The empty one that follows a spill. No record names it before it is whole.
+    pub fn after_a_spill(keys: &Keys, file: FileName, digest: Digest) -> Self {
+        Self { is_small: false, ..Self::new(keys, file, digest, Vec::new()) }
+    }
+
     /// An empty block ends the file.
     fn seal_piece(&mut self) {
         let Some(writer) = &mut self.writer else { return };

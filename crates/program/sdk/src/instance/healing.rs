@@ -61,7 +61,7 @@ impl Healing {
     }
 
     /// Starts what can be started. Returns whether the volume has healed.
-    pub fn drive(&mut self, log: &mut Log, store: &Store, bare: &mut BareInstance) -> bool {
+    pub fn drive(&mut self, log: &mut Log, store: &mut Store, bare: &mut BareInstance) -> bool {
         let BareInstance { ownership, outputs, .. } = bare;
         if let HealingStage::Confirming(serial) = self.stage
             && log.disk_is_idle()
@@ -70,7 +70,7 @@ impl Healing {
             if !Bug::HealingAcksEarly.is_planted() {
                 ownership.held_after.get_or_insert(ownership.acked());
             }
-            log.give_up_files(ownership.acked(), outputs);
+            log.give_up_files(ownership.acked(), store, outputs);
             self.stage = HealingStage::Clearing;
         }
         if self.stage == HealingStage::Clearing && log.disk_is_idle() && !log.remove_dead(outputs) {

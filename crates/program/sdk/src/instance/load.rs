@@ -17,7 +17,7 @@ use crate::format::reader::Reader;
 use crate::limits::MAX_LIVE;
 use crate::{Error, Refusal};
 use tallyguard_layout::block::HEADER_LEN;
-use tallyguard_layout::{Damage, Witness, counter_of};
+use tallyguard_layout::{Damage, Listed, Witness, counter_of};
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::Record;
@@ -50,7 +50,7 @@ enum ReadPurpose {
 pub(super) struct Loader {
     head: Record,
     pub witness: Witness,
-    /// The latest that a replayed record has named.
+    /// The last that a replayed record has named.
     pub group: Option<GroupId>,
     /// The files that the walk back has not yet passed, oldest first.
     earlier: Vec<FileName>,
@@ -136,6 +136,11 @@ impl Loader {
     /// The last write that has been replayed, unless the load is done.
     pub fn reached(&self) -> u64 {
         counter_of(self.replay.reached)
+    }
+
+    /// Those that the state so far rests on, unless the load is done.
+    pub fn segments(&self) -> Vec<Listed> {
+        self.replay.loaded.segments()
     }
 
     fn read(&mut self, reading: ReadPurpose) -> Result<LoadStep, Error> {
@@ -258,12 +263,9 @@ impl Loader {
         cursor.feed(bytes);
         while counter_of(self.replay.reached) < counter_of(to) {
             match cursor.reader.next_record() {
-                Ok(Some(record)) if record.rests_on_more => {
-                    return Err(corrupt(file, "needs segments, which this release lacks"));
-                }
                 Ok(Some(record)) => {
                     record.show_to(&mut self.witness);
-                    self.group = self.group.max(record.group);
+                    self.group = record.lists.as_ref().and_then(|it| it.0.group).or(self.group);
                     self.replay.apply(file, &record);
                 }
                 Ok(None) if cursor.may_have_more => return self.read(ReadPurpose::Log(cursor, to)),
@@ -304,7 +306,10 @@ impl Loader {
         let (reached, head) = (counter_of(self.replay.reached), counter_of(self.head.digest));
         match self.beyond {
             _ if at_head && self.replay.unproven.is_some() => self.walk_back(keys),
-            _ if at_head => Ok(LoadStep::Done(std::mem::take(&mut self.replay).finish().into())),
+            _ if at_head => match std::mem::take(&mut self.replay).finish(keys) {
+                Ok(loaded) => Ok(LoadStep::Done(loaded.into())),
+                Err(_) => Err(Refusal::Corrupt.because("the volume's list of runs cannot be read")),
+            },
             _ if reached >= head => Err(self.forked()),
             Some(file) => self.read(ReadPurpose::Beyond(file)),
             None => Err(Refusal::Stale.because(format_args!(

@@ -1,21 +1,25 @@
 //! The owner's files: writes queue up, and each batch becomes one sealed record and one sync.
 
 use super::batch::{BATCH_WRITES, Batch, SMALL_BATCH_BYTES};
-use super::budget::DiskBudget;
+use super::boot::DiskCheck;
+use super::budget::{DiskBudget, has_loose_files, has_too_many_files};
 use super::checkpoint::Checkpoint;
 use super::deletion::DeletingWrite;
-use super::ownership::Ownership;
-use super::replay::{Loaded, Source};
+use super::layers::{InheritedLayers, LayerFiles};
+use super::ownership::{Course, Ownership};
+use super::replay::Source;
 use super::survey::FileSurvey;
 use super::{Output, Outputs};
-use crate::Error;
+use crate::changes::check_fits_memory;
 use crate::disk::{DiskOp, DiskReply, FileKind, FileName, GroupId, Lane};
 use crate::format::Keys;
 use crate::format::chain::unlogged;
 use crate::format::entry::KeyChange;
 use crate::format::file::Block;
 use crate::format::writer::RecordWriter;
+use crate::limits::{self, MAX_LIVE, MAX_TRANSACTION};
 use crate::store::{Store, StorePage};
+use crate::{Error, SpillLimits};
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -33,6 +37,7 @@ enum Task {
     NewLog(FileName),
     Record,
     Piece,
+    SpillPiece,
     /// Looking for another volume's files.
     Listing,
     Surveying(Box<FileSurvey>),
@@ -59,13 +64,16 @@ pub(super) struct Log {
     writer: Option<Box<RecordWriter>>,
     /// What the tip rests on, beside that log.
     listed: Vec<Listed>,
-    /// The volume's own that the head needs or may need: never a successor's.
+    /// The volume's own logs and checkpoints that the head needs or may need: never a successor's.
     files: Vec<FileName>,
     /// The volume's own that no head can ever need. They go before anything more is written.
     dead: Vec<FileName>,
     /// These cut off what earlier instances wrote past their last acks. They go first too.
     trims: Vec<DiskOp>,
     budget: DiskBudget,
+    spills: SpillLimits,
+    /// From the first spill on. It then sets the pace, and the budget only counts.
+    pub layers: Option<Box<LayerFiles>>,
     bytes_before_last_write: usize,
     /// From the snapshot until the files that it replaces are let go.
     checkpointing: bool,
@@ -92,29 +100,34 @@ pub(super) struct Log {
 }
 
 impl Log {
-    /// `own_files` were there before the claim, and open with the volume's key.
-    pub fn new(
-        keys: Keys,
-        group: Option<GroupId>,
-        claimed: &Record,
-        loaded: &Loaded,
-        own_files: &[FileName],
-        checkpoint_after: usize,
-    ) -> Self {
-        let epoch = claimed.epoch;
-        let earlier = own_files.iter().filter(|file| file.counter < epoch);
+    pub fn new(boot: &DiskCheck, claimed: &Record) -> Self {
+        let DiskCheck { loaded, findings, group, options, .. } = boot;
+        let (epoch, own_files, segments) = (claimed.epoch, &findings.own, loaded.segments());
+        // In a directory with no state, they may be those of another volume that has just booted there.
+        let stillborn = findings.stillborn.iter().filter(|_| !loaded.sources.is_empty());
+        let is_listed = |file: &FileName| segments.binary_search_by_key(file, |it| it.file).is_ok();
+        let earlier = own_files.iter().chain(stillborn);
+        let earlier = earlier.filter(|file| file.counter < epoch && !is_listed(file));
         let doubtful = loaded.doubtful_checkpoint();
         let fallback = doubtful.map(|checkpoint| replaced_by(checkpoint, own_files));
-        let is_fallback = |file| fallback.as_ref().is_some_and(|range| range.contains(file));
+        let is_fallback = |file: &FileName| {
+            !file.is_segment() && fallback.as_ref().is_some_and(|range| range.contains(file))
+        };
         let (files, dead): (Vec<FileName>, _) =
-            earlier.partition(|file| loaded.may_need(**file) || is_fallback(*file));
+            earlier.partition(|file| loaded.may_need(**file) || is_fallback(file));
         let stored_bytes = loaded.sources.iter().map(|source| source.used.length() as usize).sum();
-        let mut budget = DiskBudget::new(checkpoint_after, stored_bytes, loaded.log_bytes);
+        let mut budget = DiskBudget::new(options.checkpoint_after, stored_bytes, loaded.log_bytes);
         budget.has_uncounted_files =
             files.iter().any(|it| fallback.as_ref().is_some_and(|kept| kept.contains(it)));
+        let spills = if group.is_some() { options.spills.with_copies() } else { options.spills };
+        let inherited =
+            InheritedLayers { listed: &segments, are_unread: boot.leaves_segments_unread() };
+        let layers = || LayerFiles::new(spills, group.is_some(), inherited, &loaded.store);
         Self {
-            keys,
-            group,
+            keys: boot.keys.clone(),
+            group: *group,
+            spills,
+            layers: loaded.store.runs().is_layered().then(layers),
             epoch,
             // Left to itself it would grow to four, which most volumes never need.
             backlog: VecDeque::with_capacity(1),
@@ -152,17 +165,56 @@ impl Log {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.backlog.is_empty() && !self.checkpointing && self.disk_is_idle()
+        let layers_are_idle = self.layers.as_deref().is_none_or(LayerFiles::is_idle);
+        self.backlog.is_empty() && !self.checkpointing && self.disk_is_idle() && layers_are_idle
     }
 
     pub fn disk_is_idle(&self) -> bool {
-        self.main.is_none() && self.background.is_none()
+        let merges_are_idle = self.layers.as_deref().is_none_or(LayerFiles::disk_is_idle);
+        self.main.is_none() && self.background.is_none() && merges_are_idle
     }
 
-    /// Whether writes wait for a checkpoint, and not just for the log.
+    /// Whether writes wait for a checkpoint, a spill or a merge, and not just for the log.
     pub fn holds_back_writes(&self) -> bool {
         let has_waiting = self.tip_is_synced || !self.backlog.is_empty();
-        has_waiting && self.main.is_none() && self.checkpoint.is_some()
+        has_waiting && self.main.is_none() && (self.checkpoint.is_some() || self.layers.is_some())
+    }
+
+    /// Refuses a write that is too large, or that the disk has no room for. A volume with no segments finds out
+    /// the latter by writing.
+    pub fn admit<'a>(
+        &mut self,
+        entries: impl Iterator<Item = KeyChange<'a>> + Clone,
+        erases: bool,
+        store: &Store,
+    ) -> Result<(), Error> {
+        let length = entries.clone().map(|entry| entry.encoded_len()).sum();
+        limits::check("transaction", length, MAX_TRANSACTION)?;
+        let Some(layers) = &mut self.layers else {
+            let may_overflow =
+                self.spills.first_bytes > MAX_LIVE && store.live_bytes() + length > MAX_LIVE;
+            return if may_overflow { check_fits_memory(entries, store) } else { Ok(()) };
+        };
+        let is_deletion = || DeletingWrite::of(entries, erases, store).is_some();
+        layers.admit(length, is_deletion, store, self.backlog_bytes)
+    }
+
+    /// Whether the table has grown so that its next snapshot is a spill.
+    fn spill_is_due(&self, store: &Store) -> bool {
+        match &self.layers {
+            Some(layers) => {
+                layers.spill_is_due(store, self.budget.bytes_since_snapshot, self.backlog_bytes)
+            }
+            None => self.spills.first_bytes <= store.encoded_bytes().min(MAX_LIVE),
+        }
+    }
+
+    fn snapshot_is_due(&self, store: &Store) -> bool {
+        self.spill_is_due(store)
+            || match self.layers {
+                Some(_) => has_loose_files(self.files.len()),
+                None => self.budget.checkpoint_is_due(store, self.files.len(), self.backlog_bytes),
+            }
     }
 
     /// Queues write `counter`, which `store` does not show yet.
@@ -171,17 +223,18 @@ impl Log {
         counter: u64,
         entries: impl Iterator<Item = KeyChange<'a>> + Clone,
         erases: bool,
-        store: &Store,
+        store: &mut Store,
     ) {
         let length: usize = entries.clone().map(|entry| entry.encoded_len()).sum();
         // The empty write that ends one checkpoint must not hide deletions that call for the next.
         if length > 0 || !self.checkpointing {
             self.bytes_before_last_write = store.encoded_bytes();
         }
-        let is_due = self.owes_checkpoint
-            || !self.checkpointing
-                && self.budget.checkpoint_is_due(store, self.files.len(), self.backlog_bytes);
-        let deletion = DeletingWrite::of(entries.clone(), erases, store);
+        let is_due = self.owes_checkpoint || !self.checkpointing && self.snapshot_is_due(store);
+        // With segments, `admit` has kept their room, and most writes need not pay to be looked at.
+        let is_judged = self.layers.is_none() || is_due;
+        let deletion =
+            is_judged.then(|| DeletingWrite::of(entries.clone(), erases, store)).flatten();
         let goes_first = is_due
             && length > 0
             && deletion.as_ref().is_some_and(|it| it.is_worth(length))
@@ -206,8 +259,10 @@ impl Log {
             }
         });
         batch.last = counter;
-        batch.only_deletes &= deletion.is_some();
-        batch.only_frees &= deletion.is_some_and(|it| it.frees(length));
+        if self.layers.is_none() {
+            batch.only_deletes &= deletion.is_some();
+            batch.only_frees &= deletion.is_some_and(|it| it.frees(length));
+        }
         if goes_first {
             batch.limit = usize::MAX;
         }
@@ -217,7 +272,14 @@ impl Log {
         self.backlog.push_back(batch);
     }
 
-    fn take_snapshot(&mut self, store: &Store) -> Vec<StorePage> {
+    /// That of a spill is empty, since the table is frozen instead.
+    fn take_snapshot(&mut self, store: &mut Store) -> Vec<StorePage> {
+        if self.layers.is_some() || self.spill_is_due(store) {
+            store.freeze();
+            let (spills, has_copies) = (self.spills, self.group.is_some());
+            let new = || LayerFiles::new(spills, has_copies, InheritedLayers::default(), store);
+            self.layers.get_or_insert_with(new);
+        }
         (self.checkpointing, self.owes_checkpoint) = (true, false);
         self.budget.bytes_since_snapshot = 0;
         self.budget.records_since_snapshot = 0;
@@ -231,7 +293,7 @@ impl Log {
         };
         let bytes = oldest.block.plaintext().len();
         let ends_a_checkpoint = oldest.snapshot.is_some() || self.checkpoint.is_some();
-        self.budget.stored_bytes + bytes > oldest.limit.max(self.budget.limit(store))
+        self.layers.is_none() && self.budget.stored_bytes + bytes > oldest.limit.max(self.budget.limit(store))
             && (bytes > SMALL_BATCH_BYTES || !ends_a_checkpoint)
             // One advance could not cover more.
             && newest.last - oldest.first + 1 < WINDOW
@@ -239,7 +301,7 @@ impl Log {
 
     /// Replaces an overflowing backlog with a checkpoint of `store`, which shows all of it, and an
     /// empty write to carry the hash. Returns that write's counter.
-    pub fn skip_the_log(&mut self, ownership: &Ownership, store: &Store) -> Option<u64> {
+    pub fn skip_the_log(&mut self, ownership: &Ownership, store: &mut Store) -> Option<u64> {
         let counter = ownership.taken + 1;
         let is_free = self.checkpoint.is_none() && counter <= ownership.window_end();
         (is_free && self.is_overflowing(store)).then(|| {
@@ -248,7 +310,7 @@ impl Log {
         })
     }
 
-    fn replace_backlog(&mut self, counter: u64, store: &Store) {
+    fn replace_backlog(&mut self, counter: u64, store: &mut Store) {
         self.backlog = VecDeque::from([Batch {
             snapshot: Some(self.take_snapshot(store)),
             unlogged: Some(unlogged(self.tip, counter - 1)),
@@ -263,19 +325,26 @@ impl Log {
     }
 
     fn is_past_its_room(&self, store: &Store) -> bool {
-        !self.budget.has_room(store, self.files.len(), 0, 0.0)
+        match &self.layers {
+            Some(layers) => !layers.spill_fits(store),
+            None => !self.budget.has_room(store, self.files.len(), 0, 0.0),
+        }
     }
 
     /// Starts what the disk is free for.
-    pub fn drive(&mut self, ownership: &Ownership, store: &Store, out: &mut Outputs) {
+    pub fn drive(&mut self, ownership: &Ownership, store: &mut Store, out: &mut Outputs) {
         let acked = ownership.acked();
+        if let Some(layers) = &mut self.layers {
+            let writes = (!self.is_starting_afresh, self.backlog_bytes);
+            layers.drive(&self.keys, ownership, writes, store, out);
+        }
         if self.main.is_none() && !self.backlog.is_empty() && !self.tip_is_synced {
             if !self.dead.is_empty() {
                 self.remove_dead(out);
             } else if let Some(trim) = self.trims.pop() {
                 self.submit(Lane::Main, Task::Tidying, trim, out);
             } else if let Some(batch) = self.next_batch(ownership.window_end(), store) {
-                let (task, append) = self.seal(batch, acked);
+                let (task, append) = self.seal(batch, acked, store);
                 self.submit(Lane::Main, task, append, out);
             }
         }
@@ -317,28 +386,42 @@ impl Log {
             let ended = self.writer.take();
             self.listed.extend(ended.map(|writer| writer.listed(self.tip)));
             let file = FileName { counter: batch.first, kind: FileKind::Log }.its_checkpoint();
-            let checkpoint =
-                Checkpoint::new(&self.keys, file, batch.unlogged.unwrap_or(self.tip), pages);
+            let digest = batch.unlogged.unwrap_or(self.tip);
+            self.layers.iter_mut().for_each(|layers| layers.begin_spill(store));
+            let checkpoint = match self.layers {
+                Some(_) => Checkpoint::after_a_spill(&self.keys, file, digest),
+                None => Checkpoint::new(&self.keys, file, digest, pages),
+            };
             self.files.push(file);
             self.unlogged_checkpoint = batch.unlogged.map(|_| file).or(self.unlogged_checkpoint);
             self.checkpoint = Some(Box::new(checkpoint));
         }
-        let may_go = self.checkpoint.as_ref().is_none_or(|checkpoint| {
-            checkpoint.awaits_record()
-                || batch.unlogged.is_none()
-                    && self.budget.has_room(store, self.files.len(), bytes, checkpoint.share_left())
-        });
+        let (files, is_logged) = (self.files.len(), batch.unlogged.is_none());
+        let may_go = match (&self.checkpoint, &self.layers) {
+            (Some(checkpoint), _) if checkpoint.awaits_record() => true,
+            (Some(checkpoint), None) => {
+                is_logged && self.budget.has_room(store, files, bytes, checkpoint.share_left())
+            }
+            (None, None) => true,
+            (spill, Some(layers)) => {
+                let keeps_pace = || !has_too_many_files(files) && layers.spill_allows();
+                (spill.is_none() || is_logged && keeps_pace())
+                    && (bytes == 0 || layers.merges_allow(store, self.backlog_bytes))
+            }
+        };
         self.checkpoint.iter_mut().filter(|_| !may_go).for_each(|checkpoint| checkpoint.hurry());
         self.backlog.pop_front_if(|_| may_go)
     }
 
-    fn seal(&mut self, batch: Batch, acked: u64) -> (Task, DiskOp) {
+    fn seal(&mut self, batch: Batch, acked: u64, store: &Store) -> (Task, DiskOp) {
         let Batch { first, last, block, unlogged, only_deletes, only_frees, .. } = batch;
         (self.tip, self.is_reread) = (unlogged.unwrap_or(self.tip), false);
-        self.backlog_bytes -= block.plaintext().len();
+        let entry_bytes = block.plaintext().len();
+        self.backlog_bytes -= entry_bytes;
         self.tip_only_deletes = only_deletes;
         self.tip_may_fill_the_disk = only_frees || only_deletes && first == self.epoch + 1;
-        let inventory = self.inventory_at(last, acked);
+        let inventory = self.inventory_at(last, acked, store);
+        let runs = inventory.as_ref().map(|_| store.runs().encode()).unwrap_or_default();
         let clear =
             Clear { counter: last, acked: (acked > self.epoch).then_some(acked), inventory };
         let mut task = Task::Record;
@@ -349,47 +432,68 @@ impl Log {
             Box::new(RecordWriter::create(&self.keys, log, self.tip))
         });
         let before = writer.flushed_bytes();
-        let append = writer.append(&mut self.tip, &clear, block);
-        self.budget.stored_bytes += writer.flushed_bytes() - before;
+        let append = writer.append(&mut self.tip, &clear, block, &runs);
+        let bytes = writer.flushed_bytes() - before;
+        self.budget.stored_bytes += bytes;
+        if let Some(layers) = &mut self.layers {
+            self.budget.bytes_since_snapshot += layers.weight_of_lists(bytes - entry_bytes);
+            layers.note_logged(bytes, entry_bytes, store, self.backlog_bytes);
+        }
         (task, append)
     }
 
-    /// The record that ends at `counter` has one if it starts a log, or is the first to name a checkpoint.
-    fn inventory_at(&mut self, counter: u64, acked: u64) -> Option<Inventory> {
+    /// The record that ends at `counter` has one if it starts a log, or the files in use have changed.
+    fn inventory_at(&mut self, counter: u64, acked: u64, store: &Store) -> Option<Inventory> {
+        let has_merged = self.layers.as_deref().is_some_and(LayerFiles::needs_an_inventory);
         let unfinished = match self.checkpoint.as_mut().and_then(|it| it.record_at(counter)) {
             Some(checkpoint) => {
                 self.listed = vec![checkpoint];
                 None
             }
-            None if self.writer.is_some() => return None,
+            None if self.writer.is_some() && !has_merged => return None,
             None => self.checkpoint.as_ref().map(|checkpoint| checkpoint.file.counter),
         };
+        let segment = self.layers.as_ref().and_then(|layers| layers.unfinished().min());
         let mark = match Bug::MarkIsTheRecordsCounter.is_planted() {
-            false => unfinished.into_iter().fold(acked, u64::min),
+            false => segment.into_iter().chain(unfinished).fold(acked, u64::min),
             true => counter,
         };
         let mut files = self.listed.clone();
         files.pop_if(|it| it.file.kind == FileKind::Log && Bug::InventoryForgetsALog.is_planted());
+        if let Some(layers) = &mut self.layers {
+            files.extend(layers.list_at(counter, store));
+            files.sort_unstable_by_key(|listed| listed.file);
+        }
         Some(Inventory { files, mark, group: self.group })
     }
 
-    /// Whether an empty write is needed, since none is queued: to carry a checkpoint's hash,
-    /// or to start the checkpoint that gives back the room of what was deleted.
-    pub fn wants_a_record(&self, store: &Store, is_all_acked: bool) -> bool {
+    /// Whether an empty write is needed, since none is queued: to carry a checkpoint's hash or a list of
+    /// runs, or to start the checkpoint or the spill that gives back room or memory.
+    pub fn wants_a_record(&self, store: &Store, ownership: &Ownership) -> bool {
+        if !self.backlog.is_empty() {
+            return false;
+        }
+        let is_all_acked = ownership.acked() >= ownership.taken;
         let has_shrunk = store.encoded_bytes() < self.bytes_before_last_write;
-        let can_shrink = !self.checkpointing
+        let can_shrink = self.layers.is_none()
+            && !self.checkpointing
             && has_shrunk
             && self.budget.is_nearly_full(store, 0)
             && (is_all_acked || !self.is_past_its_room(store));
+        let may_spill = || ownership.course == Course::Serve && !self.checkpointing;
+        let is_due = || self.owes_checkpoint || may_spill() && self.spill_is_due(store);
         // An instance that only reads changes nothing on the disk.
-        let is_owed = self.owes_checkpoint && self.writer.is_some() && is_all_acked;
-        self.backlog.is_empty()
-            && (can_shrink
-                || is_owed
-                || self.checkpoint.as_ref().is_some_and(|it| it.awaits_record()))
+        let is_owed = self.writer.is_some()
+            && is_all_acked
+            && is_due()
+            && self.layers.as_ref().is_none_or(|layers| layers.spill_fits(store));
+        can_shrink
+            || is_owed
+            || self.checkpoint.as_ref().is_some_and(|it| it.awaits_record())
+            || self.layers.as_deref().is_some_and(LayerFiles::wants_a_record)
     }
 
-    fn continue_checkpoint(&mut self, acked: u64, store: &Store) -> Option<(Task, DiskOp)> {
+    fn continue_checkpoint(&mut self, acked: u64, store: &mut Store) -> Option<(Task, DiskOp)> {
         // No record could carry its hash, and one of the newer state needs its room.
         let is_in_vain = self.checkpoint.is_some() && self.is_overflowing(store);
         if let Some(vain) = self.checkpoint.take_if(|it| is_in_vain && it.is_disposable()) {
@@ -397,13 +501,19 @@ impl Log {
             self.files.retain(|file| *file != vain.file);
             return Some((Task::Removing(vec![vain.file]), DiskOp::Remove(vec![vain.file])));
         }
+        if let Some(layers) = self.layers.as_mut().filter(|_| self.checkpoint.is_some()) {
+            let piece = layers.continue_spill(&self.keys, acked, store);
+            if store.frozen_tables() > 0 {
+                return piece.map(|piece| (Task::SpillPiece, piece));
+            }
+        }
         if let Some(piece) = self.checkpoint.as_mut()?.next_piece() {
             return Some((Task::Piece, piece));
         }
         let done = self.checkpoint.take_if(|it| it.is_acked(acked))?;
         self.checkpointing = false;
         let logged = self.writer.as_deref().map_or(0, RecordWriter::flushed_bytes);
-        let room = self.budget.room_left(store);
+        let room = if self.layers.is_some() { usize::MAX } else { self.budget.room_left(store) };
         self.budget.logged_beside_checkpoint = logged;
         self.budget.stored_bytes = done.flushed_bytes + logged;
         (self.budget.inherited_bytes, self.budget.has_uncounted_files) = (0, false);
@@ -413,7 +523,8 @@ impl Log {
     }
 
     /// Looks for damage, unless a checkpoint's appends are doing so.
-    pub fn check(&mut self, out: &mut Outputs) {
+    pub fn check(&mut self, store: &mut Store, out: &mut Outputs) {
+        self.layers.iter_mut().for_each(|layers| layers.check(store));
         if self.background.is_none() {
             self.submit(Lane::Background, Task::Tidying, DiskOp::Check { is_thorough: false }, out);
         }
@@ -434,9 +545,11 @@ impl Log {
     }
 
     /// Removes the files of a destroyed volume. The log must be idle.
-    pub fn remove_all(&mut self, out: &mut Outputs) {
+    pub fn remove_all(&mut self, store: &Store, out: &mut Outputs) {
         self.writer = None;
-        let files: Vec<_> = self.files.drain(..).chain(self.dead.drain(..)).collect();
+        let segments = self.layers.take().into_iter().flat_map(|layers| layers.into_files(store));
+        let files: Vec<_> =
+            self.files.drain(..).chain(self.dead.drain(..)).chain(segments).collect();
         if !files.is_empty() {
             self.submit(Lane::Background, Task::Tidying, DiskOp::Remove(files), out);
         }
@@ -447,7 +560,8 @@ impl Log {
         if self.disk_is_idle() {
             let checkpoint = self.checkpoint.take().filter(|it| it.is_disposable());
             let files = checkpoint.map(|it| it.file).into_iter().chain(self.unannounced.take());
-            let files: Vec<_> = files.collect();
+            let segments = self.layers.iter_mut().flat_map(|layers| layers.take_unlisted());
+            let files: Vec<_> = files.chain(segments).collect();
             if !files.is_empty() {
                 self.submit(Lane::Background, Task::Tidying, DiskOp::Remove(files), out);
             }
@@ -477,7 +591,8 @@ impl Log {
 
     /// Drops all work on the damaged files, and finds those that no head can need. The disk must be idle,
     /// and every advance acked.
-    pub fn give_up_files(&mut self, acked: u64, out: &mut Outputs) {
+    pub fn give_up_files(&mut self, acked: u64, store: &mut Store, out: &mut Outputs) {
+        self.layers.iter_mut().for_each(|layers| layers.give_up(Lane::Background, store, None));
         let unfinished = self.checkpoint.take().filter(|it| !it.is_acked(acked)).map(|it| it.file);
         let in_vain = [unfinished, self.unannounced.take()];
         self.dead.extend(self.files.extract_if(.., |file| in_vain.contains(&Some(*file))));
@@ -493,7 +608,7 @@ impl Log {
 
     /// Replaces the backlog with a checkpoint of `store`, whose record has `counter`. If the writes that
     /// were `taken` go past that, empty records then bring the head up to them.
-    pub fn start_afresh(&mut self, counter: u64, taken: u64, store: &Store) {
+    pub fn start_afresh(&mut self, counter: u64, taken: u64, store: &mut Store) {
         self.replace_backlog(counter, store);
         let firsts = (counter + 1..=taken).step_by(BATCH_WRITES as usize);
         self.backlog.extend(firsts.map(|it| Batch::empty(it, taken.min(it + BATCH_WRITES - 1))));
@@ -528,8 +643,10 @@ impl Log {
         out: &mut Outputs,
     ) -> Result<bool, Error> {
         let task = self.task(lane).take();
-        if let Some(Task::NewLog(log)) = task {
-            self.unannounced = Some(log);
+        match (&task, &mut self.layers) {
+            (Some(Task::NewLog(log)), _) => self.unannounced = Some(*log),
+            (Some(Task::Removing(_) | Task::Freeing { .. }), Some(layers)) => layers.note_removal(),
+            _ => {}
         }
         match (task, reply) {
             (Some(Task::NewLog(_) | Task::Record), DiskReply::NearlyFull)
@@ -554,8 +671,12 @@ impl Log {
                 self.checkpoint.iter_mut().for_each(|checkpoint| checkpoint.piece_synced());
                 Ok(false)
             }
+            (Some(Task::SpillPiece), _) => {
+                self.layers.iter_mut().for_each(|layers| layers.spill_piece_synced());
+                Ok(false)
+            }
             (Some(Task::Listing), DiskReply::Files(mut files)) => {
-                files.retain(|file| !self.files.contains(file));
+                files.retain(|file| !self.files.contains(file) && !file.is_segment());
                 self.continue_survey(FileSurvey::new(files, u64::MAX, Witness::default()), out)
             }
             (Some(Task::Surveying(mut survey)), DiskReply::Bytes(bytes)) => {
@@ -593,7 +714,8 @@ impl Log {
     fn task(&mut self, lane: Lane) -> &mut Option<Task> {
         match lane {
             Lane::Main => &mut self.main,
-            Lane::Background | Lane::Merge => &mut self.background,
+            Lane::Background => &mut self.background,
+            Lane::Merge => unreachable!("the layers keep their own lane"),
         }
     }
 }

@@ -25,15 +25,20 @@ mod cursor;
 mod deletion;
 mod group;
 mod healing;
+mod layered;
+mod layers;
 mod load;
 mod log;
 mod news;
 mod owner;
 mod replay;
+mod segment_check;
 mod survey;
 
 pub(crate) use bare::BareInstance;
 pub(crate) use claimant::Claimant;
+pub use layered::HeldState;
+pub use layers::{DoneJob, VolumeJob};
 pub use standby::StandbyState;
 pub use stores::StoresWord;
 pub(crate) use ticket::CallKind;
@@ -70,6 +75,8 @@ pub struct Launch {
     pub purpose: Purpose,
     /// The stores that the manifest names. None for a volume with one copy.
     pub group: Option<GroupId>,
+    /// The manifest lets the boot claim the volume before its segments have been hashed.
+    pub checks_later: bool,
 }
 
 impl Launch {
@@ -87,6 +94,7 @@ impl Launch {
             entropy: Secret::random(),
             purpose,
             group: CopiedVolume::of_launch(credentials).map(|volume| volume.group_id()),
+            checks_later: manifest.checks_later(),
         })
     }
 }
@@ -153,7 +161,6 @@ pub struct Instance {
     storage: Storage,
     /// How many keys and bytes the boot found.
     found: (usize, usize),
-    checkpoint_after: usize,
     told: ToldNews,
 }
 
@@ -161,7 +168,11 @@ impl Instance {
     /// Starts to boot.
     pub fn new(launch: Launch, options: Options) -> Self {
         let keys = Keys::new(&launch.sealing_key, launch.volume, &launch.entropy);
-        Self::start(&launch, options, Storage::Booting(Box::new(DiskCheck::new(keys, &launch))))
+        Self::start(
+            &launch,
+            options,
+            Storage::Booting(Box::new(DiskCheck::new(keys, &launch, options))),
+        )
     }
 
     /// An instance with no key-value store, whose holder does that part through [`Self::with_bare`].
@@ -171,14 +182,8 @@ impl Instance {
 
     fn start(launch: &Launch, options: Options, storage: Storage) -> Self {
         let bare = BareInstance::new(launch, options.timeout);
-        let mut instance = Self {
-            bare,
-            until_the_end: None,
-            storage,
-            found: (0, 0),
-            checkpoint_after: options.checkpoint_after,
-            told: ToldNews::default(),
-        };
+        let mut instance =
+            Self { bare, until_the_end: None, storage, found: (0, 0), told: ToldNews::default() };
         instance.drive();
         instance
     }
@@ -192,7 +197,7 @@ impl Instance {
     pub fn next_news(&mut self) -> Option<News> {
         let writes_wait =
             matches!(&self.storage, Storage::Owning(it) if it.log.holds_back_writes());
-        self.told.next(&mut self.bare, writes_wait)
+        self.told.next(&mut self.bare, writes_wait).or_else(|| self.news_of_segments())
     }
 
     /// How the boot ended, once it has.
@@ -280,6 +285,7 @@ impl Instance {
     pub fn check_files(&mut self) {
         if let Storage::Owning(owner) = &mut self.storage {
             owner.check_files(&mut self.bare);
+            self.drive();
         }
     }
 
@@ -309,14 +315,22 @@ impl Instance {
 
     /// Whether anything waits, so that [`Self::tick`] should be called each [`crate::TICK`].
     pub fn wants_tick(&self) -> bool {
-        let is_booting = matches!(self.storage, Storage::Booting(_)) && !self.bare.is_dormant();
-        self.bare.wants_tick() || is_booting || self.is_healing()
+        let storage_waits = match &self.storage {
+            Storage::Booting(_) => !self.bare.is_dormant(),
+            Storage::Owning(owner) => {
+                owner.healing.is_some()
+                    || owner.log.layers.as_ref().is_some_and(|it| it.wants_tick())
+            }
+            Storage::None => false,
+        };
+        self.bare.wants_tick() || storage_waits
     }
 
     /// Lets one [`crate::TICK`] pass, for resends and timeouts.
     pub fn tick(&mut self) {
         if let Storage::Owning(owner) = &mut self.storage {
             owner.healing.iter_mut().for_each(|healing| healing.tick(&mut self.bare));
+            owner.log.layers.iter_mut().for_each(|layers| layers.tick(&self.bare.ownership));
         }
         self.with_bare(BareInstance::tick);
     }
@@ -329,7 +343,11 @@ impl Instance {
     /// How many bytes may be written if the disk has `free` bytes, and still leave room for a checkpoint.
     pub(crate) fn room_for_writes(&mut self, free: usize) -> Result<usize, Error> {
         let owner = self.serving()?.0;
-        Ok(budget::room_for_writes(free, &owner.store, owner.log.backlog_bytes()))
+        let backlog = owner.log.backlog_bytes();
+        Ok(match &owner.log.layers {
+            Some(layers) => layers.room_for_writes(&owner.store, backlog) as usize,
+            None => budget::room_for_writes(free, &owner.store, backlog),
+        })
     }
 
     /// Takes no more calls, and ends once the earlier ones and any checkpoint are done, and its files are sound.
@@ -417,9 +435,10 @@ impl Instance {
         if let (Storage::Booting(_), Some(record)) = (&self.storage, &self.bare.booted)
             && let Storage::Booting(boot) = std::mem::replace(&mut self.storage, Storage::None)
         {
-            self.found = (boot.loaded.store.keys(), boot.loaded.store.live_bytes());
+            let usage = boot.loaded.store.usage();
+            self.found = (usage.keys, usage.bytes);
             let out = &mut self.bare.outputs;
-            let store = ServingStore::new(*boot, record, self.checkpoint_after, out);
+            let store = ServingStore::new(*boot, record, out);
             self.storage = Storage::Owning(Box::new(store));
         }
         if self.ended().is_some() {

@@ -22,20 +22,8 @@ pub(super) struct ServingStore {
 }
 
 impl ServingStore {
-    pub fn new(
-        boot: DiskCheck,
-        claimed: &Record,
-        checkpoint_after: usize,
-        out: &mut Outputs,
-    ) -> Self {
-        let mut log = Log::new(
-            boot.keys,
-            boot.group,
-            claimed,
-            &boot.loaded,
-            &boot.findings.own,
-            checkpoint_after,
-        );
+    pub fn new(boot: DiskCheck, claimed: &Record, out: &mut Outputs) -> Self {
+        let mut log = Log::new(&boot, claimed);
         if boot.is_doubted {
             log.repair(out);
         }
@@ -53,13 +41,13 @@ impl ServingStore {
 
     pub fn commit_one(&mut self, change: KeyChange, bare: &mut BareInstance) {
         let counter = self.take_counter(bare);
-        self.log.push(counter, std::iter::once(change), false, &self.store);
+        self.log.push(counter, std::iter::once(change), false, &mut self.store);
         self.store.apply(change);
     }
 
     fn write(&mut self, changes: Changes, bare: &mut BareInstance) {
         let counter = self.take_counter(bare);
-        self.log.push(counter, changes.entries(), changes.erases, &self.store);
+        self.log.push(counter, changes.entries(), changes.erases, &mut self.store);
         changes.apply_to(&mut self.store);
     }
 
@@ -72,7 +60,7 @@ impl ServingStore {
 
     pub fn check_files(&mut self, bare: &mut BareInstance) {
         if bare.check_serving().is_ok() && !bare.ownership.has_failed() && self.healing.is_none() {
-            self.log.check(&mut bare.outputs);
+            self.log.check(&mut self.store, &mut bare.outputs);
         }
     }
 
@@ -88,23 +76,23 @@ impl ServingStore {
             let is_answered = ownership.held_after.unwrap_or(ownership.acked()) >= ownership.taken;
             if ownership.course == Course::Destroy && is_answered {
                 if ownership.watermarks.destroyed && self.log.disk_is_idle() {
-                    self.log.remove_all(&mut bare.outputs);
+                    self.log.remove_all(&self.store, &mut bare.outputs);
                 }
                 return self.log.disk_is_idle();
             }
-            if !healing.drive(&mut self.log, &self.store, bare) {
+            if !healing.drive(&mut self.log, &mut self.store, bare) {
                 return false;
             }
             (self.healing, bare.ownership.held_after) = (None, None);
         }
-        if let Some(counter) = self.log.skip_the_log(&bare.ownership, &self.store) {
+        if let Some(counter) = self.log.skip_the_log(&bare.ownership, &mut self.store) {
             bare.ownership.taken = counter;
         }
-        self.log.drive(&bare.ownership, &self.store, &mut bare.outputs);
-        if self.log.wants_a_record(&self.store, bare.ownership.acked() >= bare.ownership.taken) {
+        self.log.drive(&bare.ownership, &mut self.store, &mut bare.outputs);
+        if self.log.wants_a_record(&self.store, &bare.ownership) {
             self.write(Changes::default(), bare);
             bare.demand_confirmation();
-            self.log.drive(&bare.ownership, &self.store, &mut bare.outputs);
+            self.log.drive(&bare.ownership, &mut self.store, &mut bare.outputs);
         }
         let ownership = &mut bare.ownership;
         ownership.note_sealed(counter_of(self.log.tip()));
@@ -112,7 +100,7 @@ impl ServingStore {
             ownership.advance(self.log.announce());
         }
         if ownership.watermarks.destroyed && self.log.is_idle() {
-            self.log.remove_all(&mut bare.outputs);
+            self.log.remove_all(&self.store, &mut bare.outputs);
         } else if ownership.course == Course::Close && ownership.is_settled() && self.log.is_idle()
         {
             self.log.close(&mut bare.outputs);
@@ -121,6 +109,9 @@ impl ServingStore {
     }
 
     pub fn disk_done(&mut self, lane: Lane, result: DiskResult, bare: &mut BareInstance) {
+        if let Some(layers) = self.log.layers.as_mut().filter(|_| lane == Lane::Merge) {
+            return layers.disk_done(result, &mut self.store, bare);
+        }
         let is_damaged = matches!(result, Ok(DiskReply::Damaged));
         match &mut self.healing {
             None if is_damaged => self.healing = Some(Healing::begin(bare)),

@@ -3,10 +3,14 @@
 use super::checkpoint::MAX_SMALL_BYTES;
 use crate::Fingerprint;
 use crate::disk::{BootFiles, DiskOp, FileKind, FileName};
+use crate::format::Keys;
 use crate::format::reader::{Bookmark, Reader};
 use crate::format::record::OpenedRecord;
+use crate::segment::Runs;
 use crate::store::{Store, Unmerged};
-use tallyguard_layout::{Clear, Listed};
+use crate::wiped::Wiped;
+use std::sync::Arc;
+use tallyguard_layout::{Clear, Damage, Inventory, Listed};
 use tallyguard_protocol::ids::{Digest, Hash};
 use tallyguard_protocol::planted::Bug;
 
@@ -17,6 +21,8 @@ const LEAST_MERGE_BYTES: usize = 8 << 20;
 #[derive(Default)]
 pub(super) struct Loaded {
     pub store: Store,
+    /// The last that was replayed. None for the versions that have none.
+    pub inventory: Option<Arc<Inventory>>,
     /// The files that it came from, in order.
     pub sources: Vec<Source>,
     /// Later checkpoints that the chain records, and that were not whole. The instance of release
@@ -56,6 +62,12 @@ impl Source {
 }
 
 impl Loaded {
+    /// In the order of their names.
+    pub fn segments(&self) -> Vec<Listed> {
+        let listed = self.inventory.iter().flat_map(|inventory| &inventory.files);
+        listed.filter(|it| it.file.is_segment()).copied().collect()
+    }
+
     /// Whether any head that descends from this state can need `file`.
     pub fn may_need(&self, file: FileName) -> bool {
         self.sources.binary_search_by_key(&file, |source| source.file).is_ok()
@@ -68,7 +80,9 @@ impl Loaded {
     pub fn doubtful_checkpoint(&self) -> Option<FileName> {
         let Source { file, used, .. } = *self.sources.first()?;
         let is_small = file.kind == FileKind::Checkpoint && used.length() <= MAX_SMALL_BYTES as u64;
-        (is_small && !Bug::UnsyncedCheckpointTrusted.is_planted()).then_some(file)
+        let is_trusted =
+            self.store.runs().is_layered() || Bug::UnsyncedCheckpointTrusted.is_planted();
+        (is_small && !is_trusted).then_some(file)
     }
 
     /// Lets a checkpoint that has the recorded hash take the place of the files before it.
@@ -97,12 +111,14 @@ pub(super) struct Replay {
     /// The checkpoint's hash, until a record is met that carries it.
     pub unproven: Option<Hash>,
     unmerged: Unmerged,
+    /// The last list of runs, until it is decoded. A log can have hundreds, and each is whole.
+    runs: Option<Wiped>,
 }
 
 impl Default for Replay {
     fn default() -> Self {
         let (loaded, unmerged) = Default::default();
-        Self { loaded, reached: Digest::EMPTY, unproven: None, unmerged }
+        Self { loaded, reached: Digest::EMPTY, unproven: None, unmerged, runs: None }
     }
 }
 
@@ -121,7 +137,11 @@ impl Replay {
             self.loaded.unfinished.push(log.its_checkpoint());
             self.loaded.recorded = Some((log.its_checkpoint(), recorded));
         }
-        let length = record.entries.len() + Clear::FIXED_LEN;
+        let mut length = record.entries.len() + Clear::FIXED_LEN;
+        if let Some((inventory, runs)) = &record.lists {
+            self.take_lists(inventory, runs);
+            length += runs.len();
+        }
         self.loaded.log_bytes += length;
         self.loaded.new_bytes += length;
         let mut rest = record.entries;
@@ -134,12 +154,28 @@ impl Replay {
         }
     }
 
+    fn take_lists(&mut self, inventory: &Arc<Inventory>, runs: &[u8]) {
+        self.loaded.inventory = Some(inventory.clone());
+        self.runs = (!runs.is_empty()).then(|| Wiped(runs.to_vec()));
+        let is_new = self.runs.is_some() && !self.loaded.store.runs().is_layered();
+        if is_new && !Bug::ReplayDropsDeletions.is_planted() {
+            // From this record on, a deletion has to hide what the runs have.
+            let mut runs = Runs::default();
+            runs.become_layered();
+            self.merge();
+            self.loaded.store.set_runs(runs);
+        }
+    }
+
     fn merge(&mut self) {
         std::mem::take(&mut self.unmerged).merge_into(&mut self.loaded.store);
     }
 
-    pub fn finish(mut self) -> Loaded {
+    pub fn finish(mut self, keys: &Keys) -> Result<Loaded, Damage> {
         self.merge();
-        self.loaded
+        if let Some(runs) = &self.runs {
+            self.loaded.store.set_runs(Runs::decode(keys, runs)?);
+        }
+        Ok(self.loaded)
     }
 }

@@ -11,12 +11,14 @@ use tallyguard_layout::{Damage, Witness};
 
 #[derive(Default)]
 pub(super) struct Findings {
-    /// The only files that may ever be removed.
+    /// The only files with any content that may ever be removed.
     pub own: Vec<FileName>,
     /// A file whose header was written whole, and does not open.
     foreign: Option<(FileName, Damage)>,
     /// A file with no header at all. A crash while it was created can leave one.
     headless: Option<FileName>,
+    /// Files that a killed launch may have made, and that can hold nothing.
+    pub stillborn: Vec<FileName>,
     pub witness: Witness,
 }
 
@@ -92,8 +94,14 @@ impl FileSurvey {
                     self.reading = Some(Reading::Records(Cursor::new(file, reader)));
                 }
             }
+            // Its hash decides, if it is listed. Another volume in this directory has a log too.
+            Err(_) if has_whole_header(start) && file.is_segment() => {}
             Err(damage) if has_whole_header(start) => self.findings.foreign = Some((file, damage)),
-            _ => self.findings.headless = Some(file),
+            _ if file.is_segment() => self.findings.stillborn.push(file),
+            _ => {
+                self.findings.headless = Some(file);
+                self.findings.stillborn.extend(start.is_empty().then_some(file));
+            }
         }
     }
 }

@@ -2,10 +2,10 @@
 
 use super::Directory;
 use crate::signals::with_signals_blocked;
-use crate::{Completion, Disk, DiskOp, FileName, Lane};
+use crate::{Completion, Disk, DiskOp, FileName, Lane, News};
 use std::io;
-use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
+use std::sync::{Arc, OnceLock};
 use tallyguard_enclave::Dir;
 use tallyguard_protocol::ids::Hash;
 
@@ -33,6 +33,7 @@ impl DiskThreads {
             files: Arc::new(Directory::new(dir)),
             main: self.clone(),
             background: self.clone(),
+            merges: OnceLock::new(),
         }
     }
 }
@@ -42,6 +43,8 @@ pub struct DirDisk {
     files: Arc<Directory>,
     main: DiskThreads,
     background: DiskThreads,
+    /// A thread of its own, from the first merge on. None if that could not be started.
+    merges: OnceLock<Option<DiskThreads>>,
 }
 
 impl DirDisk {
@@ -54,10 +57,21 @@ impl DirDisk {
 
 impl Disk for DirDisk {
     fn submit(&self, op: DiskOp, done: Completion) {
-        let threads = if done.lane == Lane::Main { &self.main } else { &self.background };
+        let threads = match done.lane {
+            Lane::Main => &self.main,
+            Lane::Background => &self.background,
+            Lane::Merge => {
+                let own = self.merges.get_or_init(|| DiskThreads::spawn(1).ok());
+                own.as_ref().unwrap_or(&self.background)
+            }
+        };
         if let Err(mpsc::SendError((.., done))) = threads.0.send((self.files.clone(), op, done)) {
             done.finish(Err(io::Error::other("no disk thread is running")));
         }
+    }
+
+    fn note(&self, news: News) {
+        self.files.note(news);
     }
 
     fn room(&self) -> u64 {

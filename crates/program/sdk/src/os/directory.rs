@@ -6,14 +6,15 @@ use super::held::HeldFiles;
 use super::inherited::{CHANGED, InheritedFiles, STORE, about};
 use super::needed::{NeededFiles, Rereading, check_whole};
 use super::notice::LockNotice;
-use super::open_segments::OpenSegments;
-use crate::disk::{KEPT_FOR_DELETIONS, ROOM_PATIENCE, is_shortage, lacks_a_descriptor};
+use super::reserve::ReserveFile;
+use super::segment_files::SegmentFiles;
+use crate::disk::{KEPT_FOR_DELETIONS, ROOM_PATIENCE, is_full, is_shortage, lacks_a_descriptor};
 use crate::fingerprint::Fingerprinter;
-use crate::{BootFiles, DiskOp, DiskReply, DiskResult, FileKind, FileName};
+use crate::{BootFiles, DiskOp, DiskReply, DiskResult, FileKind, FileName, News};
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 use tallyguard_enclave::Dir;
 
@@ -40,7 +41,8 @@ pub struct Directory {
     inherited: Mutex<Option<InheritedFiles>>,
     last_removal: Mutex<Option<Instant>>,
     report: Mutex<DamageReport>,
-    open_segments: OpenSegments,
+    /// Most volumes never need it.
+    segments: OnceLock<Box<SegmentFiles>>,
 }
 
 /// A file that this instance created. It appends to no other.
@@ -57,7 +59,7 @@ struct Growing {
 impl Directory {
     /// Takes the directory of one instance of one volume.
     pub fn new(dir: Dir) -> Self {
-        let (log, checkpoint, needed, former, held, inherited, last_removal, report, open_segments) =
+        let (log, checkpoint, needed, former, held, inherited, last_removal, report, segments) =
             Default::default();
         Self {
             dir,
@@ -69,7 +71,7 @@ impl Directory {
             inherited,
             last_removal,
             report,
-            open_segments,
+            segments,
         }
     }
 
@@ -88,6 +90,13 @@ impl Directory {
             DiskOp::Read { file, offset, length } => {
                 return self.read(file, offset, length).map(DiskReply::Bytes).map_err(about(file));
             }
+            DiskOp::Append { file, offset, bytes, ends } if file.is_segment() => {
+                let appended = self.segments().append(&self.dir, file, (offset, &bytes), ends);
+                return appended.map_err(about(file));
+            }
+            DiskOp::CheckSegments { segments, depth } => {
+                return self.segments().hashes.check(&self.dir, &segments, depth);
+            }
             DiskOp::Append { file, offset, bytes, .. } => {
                 return self.append_and_check(file, offset, &bytes);
             }
@@ -100,7 +109,15 @@ impl Directory {
                     return self.judge(checked.and(Err(error)));
                 }
             }
-            DiskOp::Remove(files) => return self.remove_all(files),
+            DiskOp::Remove(files) => {
+                *self.last_removal() = Some(Instant::now());
+                let (segments, others): (Vec<_>, Vec<_>) =
+                    files.iter().partition(|it| it.is_segment());
+                segments.iter().try_for_each(|&file| self.segments().remove(&self.dir, file))?;
+                if segments.is_empty() || !others.is_empty() {
+                    return self.remove_all(others);
+                }
+            }
             DiskOp::Check { is_thorough } => {
                 let checked = self.needed().check(&self.dir);
                 let rereadings = self.needed().rereadings(is_thorough);
@@ -120,10 +137,21 @@ impl Directory {
         Ok(DiskReply::Done)
     }
 
-    /// For [`crate::Disk::room`]. A file system that does not count its blocks says that it has none at all.
+    /// For [`crate::Disk::note`].
+    pub fn note(&self, news: News) {
+        if matches!(news, News::Reserve(_)) || self.segments.get().is_some() {
+            self.segments().note(news);
+        }
+    }
+
+    /// For [`crate::Disk::room`].
     pub fn room(&self) -> u64 {
-        let disk = rustix::fs::fstatvfs(&self.dir).ok().filter(|disk| disk.f_blocks > 0);
-        disk.map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+        // A file system that does not count its blocks says that it has none at all.
+        let free = || {
+            let disk = rustix::fs::fstatvfs(&self.dir).ok().filter(|disk| disk.f_blocks > 0);
+            disk.map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+        };
+        self.segments.get().map_or_else(free, |it| it.reserve.room(&self.dir, free))
     }
 
     /// For [`crate::Disk::read_block`].
@@ -131,7 +159,7 @@ impl Directory {
     /// # Errors
     /// The operating system's, or `UnexpectedEof` if the file is too short.
     pub fn read_block(&self, file: FileName, offset: u32, length: u32) -> io::Result<Vec<u8>> {
-        self.open_segments.read(&self.dir, file, offset, length)
+        self.segments().open.read(&self.dir, file, offset, length)
     }
 
     /// A file that is not as it was is damage, as long as the directory is there to heal in.
@@ -160,7 +188,7 @@ impl Directory {
             appended => self.needed().check(&self.dir).and(appended),
         };
         let lacks = |part| self.lacks_room(offset + bytes.len() as u64, part);
-        let room = || match file.kind == FileKind::Log && lacks(1)? {
+        let room = || match file.kind == FileKind::Log && self.reserve().is_none() && lacks(1)? {
             true if lacks(4)? => Ok(DiskReply::AllButFull),
             true => Ok(DiskReply::NearlyFull),
             false => Ok(DiskReply::Done),
@@ -172,7 +200,6 @@ impl Directory {
     }
 
     fn remove_all(&self, files: Vec<FileName>) -> DiskResult {
-        *self.last_removal() = Some(Instant::now());
         let former = self.needed().give_up(&self.dir, |file| files.contains(file));
         self.former().add(former);
         // What is to replace the files must be sound, since they may be the last that are.
@@ -189,7 +216,6 @@ impl Directory {
         let directory = ends_a_healing.then(|| self.dir.prepare_sync()).transpose()?;
         let is_pinned = files.iter().any(|&file| self.is_anothers_open_log(file));
         files.iter().try_for_each(|&file| self.remove(file, is_pinned).map_err(about(file)))?;
-        files.iter().for_each(|&file| self.open_segments.close(file));
         self.former().forget(&files);
         if let Some(directory) = directory {
             self.former().remove_leftovers(&self.dir)?;
@@ -202,6 +228,21 @@ impl Directory {
     fn set_aside_for_a_healing(&self) -> io::Result<()> {
         let is_healing = self.report().is_healing();
         if is_healing { self.former().set_aside(&self.dir) } else { Ok(()) }
+    }
+
+    fn segments(&self) -> &SegmentFiles {
+        self.segments.get_or_init(Box::default)
+    }
+
+    fn reserve(&self) -> Option<&ReserveFile> {
+        self.segments.get().map(|it| &it.reserve).filter(|reserve| reserve.is_wanted())
+    }
+
+    fn with_reserve<T>(&self, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+        match self.reserve() {
+            Some(reserve) => reserve.spend_on(&self.dir, write),
+            None => write(),
+        }
     }
 
     fn former(&self) -> MutexGuard<'_, FormerFiles> {
@@ -237,6 +278,7 @@ impl Directory {
         self.dir.check_in_place()?;
         let names = self.dir.list()?;
         let files: Vec<_> = names.iter().filter_map(|name| FileName::parse(name)).collect();
+        self.segments.get().into_iter().for_each(|it| it.hashes.keep_only(&files));
         let is_booting = self.slot(FileKind::Log).is_none();
         let newest_log = files.iter().filter(|it| is_booting && it.kind == FileKind::Log).max();
         let writer = newest_log.and_then(|log| LockNotice::read(&self.dir, &log.to_string()));
@@ -244,7 +286,8 @@ impl Directory {
         let is_contested = held.is_some();
         let held = held.insert(HeldFiles::default());
         if is_booting && is_contested {
-            held.hold(&self.dir, MOST_HELD, files.iter().map(FileName::to_string));
+            let chained = files.iter().filter(|file| !file.is_segment());
+            held.hold(&self.dir, MOST_HELD, chained.map(FileName::to_string));
         }
         Ok(if writer.is_some() { DiskReply::WritersFiles(files) } else { DiskReply::Files(files) })
     }
@@ -327,8 +370,8 @@ impl Directory {
                 && !self.report().is_healing()
         };
         loop {
-            match self.change(growing.name, || growing.write(offset, bytes)) {
-                Err(it) if it.kind() == ErrorKind::StorageFull && is_room_due() => {
+            match self.change(growing.name, || self.with_reserve(|| growing.write(offset, bytes))) {
+                Err(it) if is_full(&it) && is_room_due() => {
                     std::thread::sleep(ROOM_INTERVAL);
                 }
                 written => return written,
@@ -344,12 +387,14 @@ impl Directory {
     }
 
     fn create(&self, name: FileName) -> io::Result<File> {
-        self.dir.create(&name.to_string()).map_err(|error| match error.kind() {
-            ErrorKind::AlreadyExists => io::Error::new(
-                error.kind(),
-                "the name is taken; give each volume a directory of its own",
-            ),
-            _ => error,
+        self.with_reserve(|| self.dir.create(&name.to_string())).map_err(|error| {
+            match error.kind() {
+                ErrorKind::AlreadyExists => io::Error::new(
+                    error.kind(),
+                    "the name is taken; give each volume a directory of its own",
+                ),
+                _ => error,
+            }
         })
     }
 

@@ -2,22 +2,26 @@
 
 use crate::FileName;
 use crate::disk::lacks_a_descriptor;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::sync::{Arc, RwLock, RwLockWriteGuard};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockWriteGuard};
 use tallyguard_enclave::Dir;
 
 /// A quarter of the usual limit. To open a file again costs about as much as to check one block.
 const MOST_OPEN: usize = 256;
 
 #[derive(Default)]
-pub(super) struct OpenSegments(RwLock<HashMap<FileName, Arc<File>>>);
+pub(super) struct OpenSegments {
+    files: RwLock<HashMap<FileName, Arc<File>>>,
+    /// These are opened for each read, so that a sound file counts as soon as it has taken the name.
+    damaged: Mutex<HashSet<FileName>>,
+}
 
 impl OpenSegments {
     pub fn read(&self, dir: &Dir, name: FileName, offset: u32, length: u32) -> io::Result<Vec<u8>> {
-        let open = self.0.read().expect("no disk operation panics").get(&name).cloned();
+        let open = self.files.read().expect("no disk operation panics").get(&name).cloned();
         let file = open.map_or_else(|| self.open(dir, name), Ok)?;
         let mut bytes = vec![0; length as usize];
         file.read_exact_at(&mut bytes, offset.into()).map(|()| bytes)
@@ -27,6 +31,19 @@ impl OpenSegments {
     pub fn close(&self, name: FileName) {
         // Closing a removed file frees its room, which must hold up no read.
         let _closed_outside_the_lock = self.files().remove(&name);
+    }
+
+    pub fn distrust(&self, name: FileName, is_damaged: bool) {
+        if is_damaged {
+            self.damaged().insert(name)
+        } else {
+            self.damaged().remove(&name)
+        };
+        self.close(name);
+    }
+
+    fn damaged(&self) -> MutexGuard<'_, HashSet<FileName>> {
+        self.damaged.lock().expect("no disk operation panics")
     }
 
     /// It opens under the lock, so that no file which has just been removed stays open.
@@ -42,10 +59,14 @@ impl OpenSegments {
             }
             opened => opened,
         };
-        Ok(files.entry(name).insert_entry(Arc::new(file?)).get().clone())
+        let file = Arc::new(file?);
+        if !self.damaged().contains(&name) {
+            files.insert(name, file.clone());
+        }
+        Ok(file)
     }
 
     fn files(&self) -> RwLockWriteGuard<'_, HashMap<FileName, Arc<File>>> {
-        self.0.write().expect("no disk operation panics")
+        self.files.write().expect("no disk operation panics")
     }
 }

@@ -1,6 +1,6 @@
 //! What the host tells a program at launch.
 
-use crate::{Error, Options};
+use crate::{Error, Options, SpillLimits};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use std::collections::BTreeMap;
@@ -25,6 +25,9 @@ pub struct HostSettings {
 impl HostSettings {
     /// The [`setting`] that makes a launch a [standby](crate::Standby), if it is `true`.
     pub const STANDBY: &str = "tallyguard.standby";
+    /// The setting that keeps a volume [wholly in memory](crate::SpillLimits::NEVER), if it is `false`. It does
+    /// nothing to a volume that has spilled, or has copies.
+    pub const SPILLS: &str = "tallyguard.spills";
     /// The setting that has a [bare boot](crate::bare) only check its disk, and then end the process. It holds
     /// these settings, which are left out otherwise, so a program that does not know it cannot reach the mesh.
     pub const VERIFY: &str = "tallyguard.verify";
@@ -36,6 +39,9 @@ impl HostSettings {
         let mut options = Options::default();
         if let Some(seconds) = timeout_s {
             options.timeout = Duration::try_from_secs_f64(seconds).map_err(invalid)?;
+        }
+        if setting_in(json, Self::SPILLS)? == Some(false) {
+            options.spills = SpillLimits::NEVER;
         }
         Ok((agent, options))
     }
@@ -72,7 +78,11 @@ pub fn setting<T: FromStr<Err: Display>>(
     enclave: &Enclave,
     name: &str,
 ) -> Result<Option<T>, Error> {
-    let Some(text) = HostSettings::all_in(&enclave.settings)?.remove(name) else { return Ok(None) };
+    setting_in(&enclave.settings, name)
+}
+
+fn setting_in<T: FromStr<Err: Display>>(json: &[u8], name: &str) -> Result<Option<T>, Error> {
+    let Some(text) = HostSettings::all_in(json)?.remove(name) else { return Ok(None) };
     text.parse().map(Some).map_err(|why| invalid(format_args!("{name} is {text:?}: {why}")))
 }
 

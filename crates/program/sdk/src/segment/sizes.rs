@@ -24,7 +24,7 @@ impl SegmentSizes {
         Self { block: 4 << 10, least_segment: 2 << 20, most_segment: 64 << 20, piece: 1 << 20 };
 
     /// Where a segment of a volume of `stored` bytes is cut.
-    pub(super) fn segment_for(&self, stored: u64) -> u64 {
+    pub(crate) fn segment_for(&self, stored: u64) -> u64 {
         // Offsets have 32 bits.
         let most = (self.most_segment as u64).min(1 << 30);
         (stored / SEGMENTS_A_VOLUME).max(self.least_segment as u64).min(most)

@@ -60,14 +60,6 @@ impl Store {
         self.table.encoded_bytes
     }
 
-    /// About how much of the runs its deletions hide, which only a spill and a merge can free.
-    pub fn hidden_bytes(&self) -> u64 {
-        match self.table.deletions as u64 {
-            0 => 0,
-            deletions => deletions.saturating_mul(self.runs.bytes_an_entry()),
-        }
-    }
-
     /// The pages that can hold a key from `start` on.
     pub fn pages_from(&self, start: &[u8]) -> impl Iterator<Item = &StorePage> + Clone + use<'_> {
         self.table.pages.iter_from(self.table.page_for(start))
@@ -203,10 +195,5 @@ impl Store {
     /// For a boot, before it applies the entries of the record that has this list. No step may be out.
     pub fn set_runs(&mut self, runs: Runs) {
         self.runs = runs;
-    }
-
-    /// For a standby, once the runs have all that the older frozen tables do.
-    pub fn forget_frozen(&mut self, keep_newest: usize) {
-        self.frozen.truncate(keep_newest);
     }
 }

@@ -176,9 +176,8 @@ fn a_log_sealed_with_the_true_key_cannot_skip_to_the_head() {
     assert_eq!(boot(head.digest, "acked", mark, &forged), Err(Code::Corrupt));
 }
 
-/// A later release wrote this one, as far as this release can tell.
 #[test]
-fn a_volume_with_runs_or_segments_is_refused_and_not_read_in_part() {
+fn a_volume_with_an_unreadable_list_or_a_missing_segment_is_refused_and_not_read_in_part() {
     let (counter, hash) = (CLAIM_JUMP + 1, Hash([1; 32]));
     let log = FileName { counter, kind: FileKind::Log };
     let file = FileName { counter: 1, kind: FileKind::Segment { serial: 0 } };
@@ -186,6 +185,7 @@ fn a_volume_with_runs_or_segments_is_refused_and_not_read_in_part() {
     for (inventory, runs, boots) in [
         (Inventory::default(), &[0, 0, 0, 0][..], true),
         (Inventory::default(), &[9, 1, 0, 0, 0], false),
+        (Inventory::default(), &[255, 255, 255, 255], false),
         (segment, &[0, 0, 0, 0], false),
     ] {
         let mut rig = Rig::new(0);
@@ -199,7 +199,7 @@ fn a_volume_with_runs_or_segments_is_refused_and_not_read_in_part() {
         let program = rig.launch(disk, Purpose::Serve);
         match rig.finish_boot(program) {
             Ok(booted) => assert!(boots && booted.keys == 1),
-            Err(why) => assert!(!boots && why.to_string().contains("needs segments"), "{why}"),
+            Err(why) => assert!(!boots && why.code() == Code::Corrupt, "{why}"),
         }
     }
 }

@@ -15,21 +15,21 @@ fn only_the_heads_group_or_a_later_one_may_take_the_volume() {
     rig.group = group(2, 5, 5);
     let owner = rig.boot(0).unwrap();
     rig.put(owner, "a", "1").unwrap();
-    for refused in [None, group(1, 9, 5), group(2, 4, 5), group(2, 5, 9)] {
+    for refused in [None, group(1, 9, 1), group(2, 4, 1)] {
         rig.group = refused;
-        assert_eq!(rig.boot(0), Err(Code::BadRequest));
+        assert_eq!(rig.boot(0), Err(Code::VersionTooLow));
         rig.put(owner, "a", "1").expect("it was not fenced");
         let verifier = rig.launch(0, Purpose::Verify);
         rig.finish_boot(verifier).unwrap();
     }
-    for later in [group(2, 5, 5), group(2, 6, 0), group(3, 0, 0)] {
+    for later in [group(2, 5, 5), group(2, 6, 6), group(3, 0, 0)] {
         rig.group = later;
         let successor = rig.boot(0).unwrap();
         assert_eq!(rig.content(successor), Ok(content(&[("a", "1")])));
         rig.put(successor, "a", "1").unwrap();
     }
-    rig.group = group(2, 6, 0);
-    assert_eq!(rig.boot(0), Err(Code::BadRequest));
+    rig.group = group(2, 6, 6);
+    assert_eq!(rig.boot(0), Err(Code::VersionTooLow));
 }
 
 fn news(rig: &mut Rig, program: usize) -> Vec<News> {

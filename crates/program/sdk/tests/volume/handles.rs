@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tallyguard_protocol::testbed::Testbed;
 use tallyguard_sdk::blocking::{self, Volume};
-use tallyguard_sdk::limits::{MAX_KEY, MAX_LIVE, MAX_TRANSACTION, MAX_VALUE};
+use tallyguard_sdk::limits::{MAX_KEY, MAX_TRANSACTION, MAX_VALUE};
 use tallyguard_sdk::testbed::{MemoryCell, MemoryDisk, MemoryMesh};
 use tallyguard_sdk::{BadAttestation, Code, Error, Expected, Options, Pairs, Stall};
 
@@ -162,12 +162,11 @@ fn each_limit_is_exact_and_nothing_is_lost_past_it() {
     volume.put(&bytes[..MAX_KEY], &bytes[..MAX_VALUE]).unwrap();
     volume.delete(&bytes[..MAX_KEY]).unwrap();
     (0..=255).for_each(|key| assert!(volume.put([key], &bytes[..MAX_VALUE - 1]).is_ok()));
-    assert_eq!(too_large(volume.put("one more", "")), "volume");
-    assert_eq!(too_large(volume.put([0], &bytes[..MAX_VALUE])), "volume");
-    volume.transact(|tx| tx.delete([0]).and(tx.put("", &bytes[..MAX_VALUE]))).unwrap();
+    volume.put("past 256 MiB", &bytes[..MAX_VALUE]).unwrap();
     volume.close().unwrap();
-    let full = blocking::verify(mesh.launch("v"), disk, mesh.link(), Options::default()).unwrap();
-    assert_eq!((full.keys, full.bytes), (256, MAX_LIVE));
+    let volume = mesh.open("v", &disk).unwrap();
+    assert!((0..=255).all(|key| volume.get([key]).unwrap().unwrap() == bytes[..MAX_VALUE - 1]));
+    assert_eq!(volume.get("past 256 MiB").unwrap().unwrap(), bytes[..MAX_VALUE]);
 }
 
 #[test]

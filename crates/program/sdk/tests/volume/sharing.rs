@@ -44,7 +44,7 @@ fn of_two_volumes_that_booted_in_one_empty_directory_only_the_first_to_write_is_
 #[test]
 fn files_that_it_cannot_prove_its_own_outlive_checkpoints_and_its_destruction() {
     let mut rig = Rig::new(0);
-    let junk = [(1, FileKind::Log, Vec::new()), (2, FileKind::Checkpoint, vec![0xa5; 500])];
+    let junk = [(1, FileKind::Log, vec![0]), (2, FileKind::Checkpoint, vec![0xa5; 500])];
     let mut strays = Files(junk.map(|(counter, kind, it)| (FileName { counter, kind }, it)).into());
     rig.boot(0).unwrap();
     rig.disks[0].visible = strays.clone();

@@ -83,7 +83,9 @@ impl Launch {
     }
 
     fn on(mesh: MemoryMesh, disk: MemoryDisk, timeout: Duration) -> Self {
-        let options = Options { timeout, ..Options::default() };
+        // A volume that never spills is full at an exact size.
+        let spills = tallyguard_sdk::SpillLimits::NEVER;
+        let options = Options { timeout, spills, ..Options::default() };
         let (link, booting) = ticks::hold(mesh.link());
         let volume = blocking::Volume::open(mesh.launch("v"), disk.clone(), link, options);
         drop(booting);

@@ -32,6 +32,10 @@ impl CachedDisk {
         Self { visible, ..Self::default() }
     }
 
+    pub fn used(&self) -> usize {
+        self.visible.0.values().map(Vec::len).sum()
+    }
+
     /// The syncs that `op` promises, once its changes are visible and it has given `result`.
     pub fn sync_for(&mut self, op: &DiskOp, result: DiskResult) -> DiskResult {
         match op {

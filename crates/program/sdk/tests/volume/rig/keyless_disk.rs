@@ -70,6 +70,7 @@ impl KeylessDisk {
             News::Acked(digest) => digest,
             News::StandsBy { .. } | News::WritesWait(_) | News::MeshIsSilent(_) => return,
             News::Ended => return assert!(self.listed_for.remove(&program).is_some()),
+            _ => return,
         };
         let needs =
             if head == Digest::EMPTY { Needs::default() } else { self.needs[&head].clone() };

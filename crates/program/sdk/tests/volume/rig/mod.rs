@@ -20,13 +20,19 @@ use tallyguard_protocol::ids::{Digest, MachineTag, OwnerId, ProgramId, Route, Vo
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::record::{Command, Record, Sender, VolumeState};
 use tallyguard_protocol::testbed::Testbed;
-use tallyguard_sdk::instance::{Instance, Launch, Output, Purpose, Ticket};
+use tallyguard_sdk::instance::{HeldState, Instance, Launch, Output, Purpose, Ticket, VolumeJob};
 use tallyguard_sdk::testbed::{Files, MemoryCell};
-use tallyguard_sdk::{Booted, Code, DiskOp, DiskReply, DiskResult, Error, GroupId, Lane, Options};
+use tallyguard_sdk::{
+    Booted, Code, DiskOp, DiskReply, DiskResult, Error, GroupId, Lane, Options, SpillLimits, View,
+};
 
 pub const VOLUME: VolumeId = VolumeId([7; 16]);
-pub const OPTIONS: Options =
-    Options { timeout: Duration::from_secs(60), checkpoint_after: 200, cache_bytes: 4 << 10 };
+pub const OPTIONS: Options = Options {
+    timeout: Duration::from_secs(60),
+    checkpoint_after: 200,
+    cache_bytes: 4 << 10,
+    spills: SpillLimits::DEFAULT,
+};
 
 pub type Content = BTreeMap<Vec<u8>, Vec<u8>>;
 
@@ -38,6 +44,7 @@ pub enum Event {
     Reply(Vec<u8>),
     Write(Lane, DiskOp),
     Sync(Lane, DiskOp, DiskResult),
+    Job(VolumeJob),
 }
 
 pub struct Program {
@@ -77,10 +84,19 @@ pub struct Rig {
     pub pinned: usize,
     /// The stores that new launches name.
     pub group: Option<GroupId>,
+    pub checks_later: bool,
     /// The share of frames that is lost, and the share that is repeated.
     pub loss: f64,
     /// How long the random values of a `Life` are.
     pub value_bytes: Range<i32>,
+    /// How many keys it writes to.
+    pub keys: u8,
+    /// What the files of a disk may take. An append fails past it.
+    pub capacity: Option<usize>,
+    pub merges_lack_room: bool,
+    /// How many appends have been asked for, and how many found no room.
+    pub appends: usize,
+    pub overflows: usize,
     /// Tell an owner as little as a node may: its request's own counter, or for a read a low one.
     pub terse_replies: bool,
     /// Every listing says that the newest log's maker writes to that very disk.
@@ -107,8 +123,14 @@ impl Rig {
             sealing_key: Secret::from_bytes([1; 32]),
             pinned: 0,
             group: None,
+            checks_later: false,
             loss: 0.0,
             value_bytes: 8..40,
+            keys: 6,
+            capacity: None,
+            merges_lack_room: false,
+            appends: 0,
+            overflows: 0,
             terse_replies: false,
             shows_the_writer: false,
             failing_sync: None,
@@ -144,6 +166,7 @@ impl Rig {
             entropy: Secret::from_bytes(self.rng.random()),
             purpose,
             group: self.group,
+            checks_later: self.checks_later,
         };
         let owner = OwnerId(self.rng.random());
         self.programs.push(Program {
@@ -173,6 +196,10 @@ impl Rig {
             if let Some(keyless) = &mut self.keyless {
                 let news = std::iter::from_fn(|| program.instance.next_news());
                 news.for_each(|news| keyless.note(at, news, &mut self.disks[0].visible));
+            }
+            if let Some(capacity) = self.capacity.filter(|_| program.instance.take_room_request()) {
+                let room = capacity.saturating_sub(self.disks[program.disk].used());
+                program.instance.note_room(room as u64);
             }
             program.collect_outputs();
             let events = program.events.iter().enumerate().filter(|(_, event)| allowed(event));
@@ -215,7 +242,19 @@ impl Rig {
                 program.instance.receive(&frame);
                 program.replies.push(frame);
             }
+            Event::Job(job) => program.instance.job_done(job.run(&disk.visible)),
             Event::Write(lane, op) => {
+                if let DiskOp::Append { bytes, .. } = &op {
+                    self.appends += 1;
+                    if self.capacity.is_some_and(|it| disk.used() + bytes.len() > it)
+                        || self.merges_lack_room && lane == Lane::Merge
+                    {
+                        self.overflows += 1;
+                        return program
+                            .instance
+                            .disk_done(lane, Err(io::ErrorKind::StorageFull.into()));
+                    }
+                }
                 let result = match &mut self.keyless {
                     Some(keyless) => keyless.perform(at, op.clone(), &mut disk.visible),
                     None => disk.visible.perform(op.clone()),
@@ -271,6 +310,11 @@ impl Rig {
         while self.step() {}
     }
 
+    /// Runs until no instance has anything left to do.
+    pub fn rest(&mut self) {
+        assert!((0..1_000_000).any(|_| !self.step_or_tick()), "it never comes to rest");
+    }
+
     pub fn finish_boot(&mut self, program: usize) -> Result<Booted, Error> {
         self.run_until(|rig| rig.instance(program).booted())
     }
@@ -298,14 +342,23 @@ impl Rig {
         self.wait(program, ticket)
     }
 
+    fn try_read(&mut self, program: usize) -> (Result<Content, Error>, Ticket) {
+        let Program { instance, disk, .. } = &mut self.programs[program];
+        instance.read_through(&self.disks[*disk].visible, all_of).unwrap()
+    }
+
     pub fn start_read(&mut self, program: usize) -> (Content, Ticket) {
-        let copy = |(key, value): (&[u8], &[u8])| (key.to_vec(), value.to_vec());
-        self.instance(program).read(|view| view.scan("").map(copy).collect()).unwrap()
+        let (content, ticket) = self.try_read(program);
+        (content.unwrap(), ticket)
     }
 
     pub fn content(&mut self, program: usize) -> Result<Content, Error> {
-        let (content, ticket) = self.start_read(program);
-        self.wait(program, ticket).map(|_| content)
+        let (content, ticket) = self.try_read(program);
+        self.wait(program, ticket).and(content)
+    }
+
+    pub fn content_of(&self, held: &HeldState, disk: usize) -> Content {
+        held.read_through(&self.disks[disk].visible, all_of).unwrap()
     }
 
     /// The process dies. Its requests may still arrive, and what it wrote stays in the cache.
@@ -330,6 +383,10 @@ impl Rig {
     }
 }
 
+fn all_of(view: &View) -> Content {
+    view.scan("").map(|(key, value)| (key.to_vec(), value.to_vec())).collect()
+}
+
 fn terse_reply(cell: &MemoryCell, frame: &[u8], rng: &mut StdRng) -> Option<Vec<u8>> {
     let (request, reply_to) = cell.sessions.open_request(frame).ok()?;
     let VolumeState::Live(record) = cell.volumes[&VOLUME] else { return None };
@@ -349,6 +406,7 @@ fn terse_reply(cell: &MemoryCell, frame: &[u8], rng: &mut StdRng) -> Option<Vec<
 
 impl Program {
     fn collect_outputs(&mut self) {
+        self.events.extend(std::iter::from_fn(|| self.instance.next_job()).map(Event::Job));
         while let Some(output) = self.instance.next_output() {
             self.events.push(match output {
                 Output::Complaint { .. } => unreachable!("the rig gives no tags"),

@@ -34,10 +34,10 @@ impl Life {
     /// A transaction of one to three puts and deletes.
     pub fn write(&mut self, rig: &mut Rig) {
         let mut state = self.states.last().unwrap().clone();
-        let Rig { programs, rng, value_bytes, .. } = rig;
+        let Rig { programs, rng, value_bytes, keys, .. } = rig;
         let taken = programs[self.program].instance.transact(|tx| {
             for _ in 0..rng.random_range(1..=3) {
-                let key = vec![rng.random_range(0..6)];
+                let key = vec![rng.random_range(0..*keys)];
                 if rng.random_ratio(1, 5) {
                     tx.delete(&key)?;
                     state.remove(&key);
@@ -53,6 +53,13 @@ impl Life {
         if let Ok((_, ticket)) = taken {
             self.tickets.push(ticket);
             self.states.push(state);
+        }
+    }
+
+    /// It shows its last write, unless it has ended.
+    pub fn check_reads(&self, rig: &mut Rig) {
+        if rig.instance(self.program).ended().is_none() {
+            assert!(rig.start_read(self.program).0 == *self.states.last().unwrap());
         }
     }
 

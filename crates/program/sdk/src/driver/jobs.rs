@@ -1,0 +1,62 @@
+//! The threads that seal spills and merges. A volume that never spills has neither.
+
+use super::{Driver, DriverState};
+use crate::Error;
+use crate::disk::Lane;
+use crate::instance::VolumeJob;
+use crate::signals::with_signals_blocked;
+use std::io;
+use std::sync::mpsc::{Sender, channel};
+use std::sync::{Arc, OnceLock, Weak};
+
+/// Each ends when the driver is dropped.
+#[derive(Default)]
+pub(super) struct JobThreads(OnceLock<Box<Result<[Sender<VolumeJob>; 2], Error>>>);
+
+/// What a step leaves to be done once the lock is released.
+pub(super) struct LayerChores {
+    jobs: Vec<VolumeJob>,
+    wants_room: bool,
+}
+
+impl LayerChores {
+    pub fn take(DriverState { instance, .. }: &mut DriverState) -> Self {
+        let jobs = std::iter::from_fn(|| instance.next_job()).collect();
+        Self { jobs, wants_room: instance.take_room_request() }
+    }
+}
+
+impl Driver {
+    pub(super) fn do_chores(self: &Arc<Self>, LayerChores { jobs, wants_room }: LayerChores) {
+        for job in jobs {
+            match &**self.job_threads.0.get_or_init(|| Box::new(self.start_job_threads())) {
+                Ok([_, merges]) if job.lane() == Lane::Merge => drop(merges.send(job)),
+                Ok([spills, _]) => drop(spills.send(job)),
+                Err(error) => self.tell(|state| {
+                    state.instance.with_bare(|bare| bare.storage_failed(error.clone()));
+                }),
+            }
+        }
+        if let Some(room) = self.disk.as_ref().filter(|_| wants_room).map(|disk| disk.room()) {
+            self.tell(|state| state.instance.note_room(room));
+        }
+    }
+
+    fn start_job_threads(self: &Arc<Self>) -> Result<[Sender<VolumeJob>; 2], Error> {
+        let start = |name| start_thread(name, Arc::downgrade(self));
+        let both = with_signals_blocked(|| Ok([start("volume-spill")?, start("volume-merge")?]));
+        both.map_err(|error| Error::io("cannot start the volume's threads", error))
+    }
+}
+
+fn start_thread(name: &str, driver: Weak<Driver>) -> io::Result<Sender<VolumeJob>> {
+    let (sender, jobs) = channel::<VolumeJob>();
+    let serve = move || {
+        for job in jobs {
+            let Some(driver) = driver.upgrade() else { return };
+            let done = job.run(&driver);
+            driver.tell(|state| state.instance.job_done(done));
+        }
+    };
+    std::thread::Builder::new().name(name.into()).spawn(serve).map(|_| sender)
+}

@@ -1,0 +1,80 @@
+//! What a driver does for a volume that has segments. For any other volume, these give nothing.
+
+use super::bare::BareInstance;
+use super::layers::{DoneJob, LayerFiles, VolumeJob};
+use super::{Instance, Storage};
+use crate::disk::{FileName, News};
+use crate::segment::{BlockSource, SegmentReader};
+use crate::store::Store;
+use crate::{Error, View};
+
+/// One state of a volume, as a long read holds it. Its segments stay listed until this is dropped.
+pub struct HeldState(Store);
+
+impl HeldState {
+    /// Shows the state to `body`.
+    ///
+    /// # Errors
+    /// If a segment cannot be read.
+    pub fn read_through<T>(
+        &self,
+        blocks: &dyn BlockSource,
+        body: impl FnOnce(&View<'_>) -> T,
+    ) -> Result<T, Error> {
+        View::new(&self.0, SegmentReader::uncached(blocks)).show_to(body)
+    }
+}
+
+impl Instance {
+    /// The state as it is now, which may be stale or unacked.
+    ///
+    /// # Errors
+    /// Fails if the instance takes no calls.
+    pub fn hold_state(&mut self) -> Result<HeldState, Error> {
+        self.store().cloned().map(HeldState)
+    }
+
+    /// The next piece of a spill or a merge. Ask after each input, as for [`Self::next_output`].
+    pub fn next_job(&mut self) -> Option<VolumeJob> {
+        self.layers()?.0.next_job()
+    }
+
+    /// Takes what a job has made.
+    pub fn job_done(&mut self, done: DoneJob) {
+        if let Some((layers, store, bare)) = self.layers() {
+            layers.job_done(done, store, bare);
+            self.drive();
+        }
+    }
+
+    /// Whether it wants [`Self::note_room`]. Ask after [`Self::next_news`].
+    pub fn take_room_request(&mut self) -> bool {
+        self.layers().is_some_and(|(layers, ..)| layers.take_room_request())
+    }
+
+    /// Takes what [`Disk::room`](crate::Disk::room) says. Until then it counts on any amount.
+    pub fn note_room(&mut self, room: u64) {
+        if let Some((layers, ..)) = self.layers() {
+            layers.note_room(room);
+            self.drive();
+        }
+    }
+
+    /// A read has found this segment damaged or missing. The disk is told, unless a successor removed it.
+    pub fn segment_failed(&mut self, file: FileName) {
+        if let Some((layers, _, bare)) = self.layers() {
+            layers.suspect(file, bare);
+            self.drive();
+        }
+    }
+
+    pub(super) fn news_of_segments(&mut self) -> Option<News> {
+        let (layers, _, bare) = self.layers()?;
+        layers.next_news(&bare.ownership)
+    }
+
+    fn layers(&mut self) -> Option<(&mut LayerFiles, &mut Store, &mut BareInstance)> {
+        let Storage::Owning(owner) = &mut self.storage else { return None };
+        Some((owner.log.layers.as_mut()?, &mut owner.store, &mut self.bare))
+    }
+}

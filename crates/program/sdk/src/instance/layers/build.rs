@@ -1,0 +1,61 @@
+//! The making of one segment. Each piece is sealed while the one before it is written.
+
+use super::job::{BuildPlace, VolumeJob, VolumeWork};
+use crate::disk::{DiskOp, FileName};
+use crate::segment::{BuiltSegment, JobId, JobPiece, SegmentJob};
+
+pub(super) struct SegmentBuild {
+    pub id: JobId,
+    pub file: FileName,
+    pub place: BuildPlace,
+    /// None while it makes a piece, and once it is done.
+    job: Option<Box<SegmentJob>>,
+    /// The piece that is ready, and waits for the disk.
+    next: Option<JobPiece>,
+    /// The length of the append that is outstanding.
+    appending: Option<usize>,
+    /// An append has been asked for, so there may be a file.
+    pub has_begun: bool,
+}
+
+impl SegmentBuild {
+    pub fn new(job: SegmentJob, file: FileName, place: BuildPlace) -> Self {
+        let (id, job) = (job.id(), Some(Box::new(job)));
+        Self { id, file, place, job, next: None, appending: None, has_begun: false }
+    }
+
+    pub fn next_job(&mut self) -> Option<VolumeJob> {
+        let job = self.job.take_if(|_| self.next.is_none())?;
+        Some(VolumeJob(VolumeWork::Piece(self.place, job)))
+    }
+
+    pub fn take_piece(&mut self, job: Box<SegmentJob>, piece: JobPiece) {
+        self.job = matches!(piece, JobPiece::Append(_)).then_some(job);
+        self.next = Some(piece);
+    }
+
+    /// Its lane must be free.
+    pub fn next_append(&mut self) -> Option<DiskOp> {
+        let JobPiece::Append(op) = self.next.take_if(|it| matches!(it, JobPiece::Append(_)))?
+        else {
+            return None;
+        };
+        let length = if let DiskOp::Append { bytes, .. } = &op { bytes.len() } else { 0 };
+        (self.appending, self.has_begun) = (Some(length), true);
+        Some(op)
+    }
+
+    /// Returns how many bytes that has synced.
+    pub fn append_done(&mut self) -> usize {
+        self.appending.take().unwrap_or(0)
+    }
+
+    /// The result, once all of the file is synced.
+    pub fn take_built(&mut self) -> Option<BuiltSegment> {
+        let is_done = |it: &mut JobPiece| matches!(it, JobPiece::Done(_));
+        match self.next.take_if(|it| is_done(it) && self.appending.is_none())? {
+            JobPiece::Done(built) => Some(built),
+            JobPiece::Append(_) => None,
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! Work that is too slow for the volume's lock.
+
+use crate::disk::Lane;
+use crate::segment::{BlockSource, JobPiece, ReadFailure, SegmentJob};
+use crate::store::MemoryTable;
+use std::fmt;
+
+/// A piece of a spill or a merge, which takes some milliseconds and may read the disk. Run it with no
+/// lock held, and give the result to [`Instance::job_done`](crate::instance::Instance::job_done).
+pub struct VolumeJob(pub(super) VolumeWork);
+
+pub(super) enum VolumeWork {
+    Piece(BuildPlace, Box<SegmentJob>),
+    /// A table that has been spilled.
+    Wipe(MemoryTable),
+}
+
+/// Which build a piece is for. One that was given up can still have a piece out.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct BuildPlace {
+    pub lane: Lane,
+    pub serial: u32,
+}
+
+/// What a [`VolumeJob`] has made.
+pub struct DoneJob(pub(super) Option<MadePiece>);
+
+pub(super) struct MadePiece {
+    pub place: BuildPlace,
+    pub job: Box<SegmentJob>,
+    pub piece: Result<JobPiece, ReadFailure>,
+}
+
+impl fmt::Debug for VolumeJob {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.debug_tuple("VolumeJob").field(&self.lane()).finish()
+    }
+}
+
+impl VolumeJob {
+    /// A merge's jobs must not hold up those of the other lane.
+    pub fn lane(&self) -> Lane {
+        match self.0 {
+            VolumeWork::Piece(place, _) => place.lane,
+            VolumeWork::Wipe(_) => Lane::Background,
+        }
+    }
+
+    /// Does the work. Only a merge reads `disk`.
+    pub fn run(self, disk: &dyn BlockSource) -> DoneJob {
+        DoneJob(match self.0 {
+            VolumeWork::Piece(place, mut job) => {
+                Some(MadePiece { place, piece: job.next_piece(disk), job })
+            }
+            VolumeWork::Wipe(table) => {
+                drop(table);
+                None
+            }
+        })
+    }
+}

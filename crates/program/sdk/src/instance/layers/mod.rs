@@ -1,0 +1,465 @@
+//! An owner's segments: when they are written, listed and removed. A volume that never spills has none of this.
+//!
+//! A spill takes a checkpoint's place. The table is frozen where a new log starts, and written to segments.
+//! An empty checkpoint follows, and the record that names it lists the new run and no older log. Merges have
+//! a lane of their own. Neither changes any key's value, so a segment is used as soon as it is synced, and
+//! the list of runs goes with whichever record comes next.
+
+mod build;
+mod job;
+mod listing;
+mod pace;
+mod room;
+mod scrub;
+
+pub use job::{DoneJob, VolumeJob};
+
+use super::backoff::Backoff;
+use super::bare::BareInstance;
+use super::ownership::{Course, Ownership};
+use super::{Output, Outputs};
+use crate::disk::{DiskOp, DiskReply, DiskResult, FileKind, FileName, Lane, News, is_shortage};
+use crate::format::Keys;
+use crate::store::{MemoryTable, Store};
+use crate::{Error, SpillLimits, Stall};
+use build::SegmentBuild;
+use job::{BuildPlace, MadePiece, VolumeWork};
+use listing::SegmentListing;
+use pace::WritePace;
+use room::DiskRoom;
+use scrub::SegmentScrub;
+use tallyguard_layout::Listed;
+use tallyguard_protocol::planted::Bug;
+
+/// Replaced segments keep their room until an ack, so merges stop when this many inventories wait for one.
+const MOST_UNACKED: usize = 2;
+/// One starts its log, and one lists its run.
+const INVENTORIES_A_SPILL: u32 = 2;
+const LEAST_INVENTORIES_A_LOG: usize = 16;
+
+/// What a boot leaves to the owner.
+#[derive(Clone, Copy, Default)]
+pub(super) struct InheritedLayers<'a> {
+    /// The segments of the head's inventory.
+    pub listed: &'a [Listed],
+    pub are_unread: bool,
+}
+
+/// What the merge lane's outstanding operation is for.
+enum MergeTask {
+    Piece,
+    Removing,
+    Checking,
+}
+
+pub(super) struct LayerFiles {
+    limits: SpillLimits,
+    listing: SegmentListing,
+    room: DiskRoom,
+    pace: WritePace,
+    scrub: SegmentScrub,
+    serial: u32,
+    /// How many have been logged since the last spill began.
+    inventories: u32,
+    spill: Option<SegmentBuild>,
+    merge: Option<SegmentBuild>,
+    merge_task: Option<MergeTask>,
+    unwiped: Vec<MemoryTable>,
+    /// An instance that only reads changes no file, so it merges nothing.
+    may_merge: bool,
+    /// After a step that lacked room or a copy to read.
+    is_resting: bool,
+    backoff: Backoff,
+    /// Every run that there is has been asked to merge, for the sake of room.
+    has_compacted: bool,
+    /// The merge lane's last turn went to the scrub.
+    has_just_checked: bool,
+    /// The length of the last write that was refused for lack of room, until another has been taken.
+    refused_bytes: usize,
+    /// A write was refused for lack of room, and no record has been sealed yet.
+    wants_to_begin: bool,
+    told_reserve: Option<u64>,
+}
+
+impl LayerFiles {
+    pub fn new(
+        limits: SpillLimits,
+        has_copies: bool,
+        inherited: InheritedLayers,
+        store: &Store,
+    ) -> Box<Self> {
+        Box::new(Self {
+            limits,
+            listing: SegmentListing::new(inherited.listed, store.runs()),
+            room: DiskRoom::new(limits, store.runs()),
+            pace: WritePace::default(),
+            scrub: SegmentScrub::new(has_copies, inherited.are_unread, store.runs()),
+            serial: 0,
+            inventories: 0,
+            spill: None,
+            merge: None,
+            merge_task: None,
+            unwiped: Vec::new(),
+            may_merge: false,
+            is_resting: false,
+            backoff: Backoff::default(),
+            has_compacted: false,
+            has_just_checked: false,
+            refused_bytes: 0,
+            wants_to_begin: false,
+            told_reserve: None,
+        })
+    }
+
+    pub fn disk_is_idle(&self) -> bool {
+        self.merge_task.is_none()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.disk_is_idle() && self.merge.is_none() && self.listing.is_settled()
+    }
+
+    pub fn wants_tick(&self) -> bool {
+        self.is_resting || self.listing.has_readers()
+    }
+
+    pub fn tick(&mut self, ownership: &Ownership) {
+        if self.is_resting && self.backoff.tick(false, 0) {
+            self.is_resting = false;
+        }
+        if ownership.course == Course::Serve {
+            self.listing.look_at_readers();
+        }
+    }
+
+    pub fn next_news(&mut self, ownership: &Ownership) -> Option<News> {
+        let reserve = if ownership.course == Course::Destroy { 0 } else { self.room.reserve() };
+        if self.told_reserve.replace(reserve) != Some(reserve) {
+            self.room.ask_again();
+            return Some(News::Reserve(reserve));
+        }
+        self.scrub.note_confirmed(ownership.watermarks.confirmed);
+        self.scrub.news.pop_front()
+    }
+}
+
+/// Room, and the pace of writes. `backlog` is what waits to be logged.
+impl LayerFiles {
+    pub fn take_room_request(&mut self) -> bool {
+        self.room.take_request()
+    }
+
+    pub fn note_room(&mut self, free: u64) {
+        self.room.take_answer(free);
+    }
+
+    /// What is in memory, and has yet to take its room on the disk.
+    fn owed(store: &Store, backlog: usize) -> usize {
+        store.encoded_bytes() + store.frozen_bytes() + backlog
+    }
+
+    pub fn room_for_writes(&self, store: &Store, backlog: usize) -> u64 {
+        self.room.spare(Self::owed(store, backlog)) / 2
+    }
+
+    /// Refuses a write of `bytes` that would take the room which deletions need.
+    pub fn admit(
+        &mut self,
+        bytes: usize,
+        is_deletion: impl FnOnce() -> bool,
+        store: &Store,
+        backlog: usize,
+    ) -> Result<(), Error> {
+        let owed = Self::owed(store, backlog);
+        if self.room.admits(bytes, false, owed) {
+            self.refused_bytes = 0;
+            return Ok(());
+        }
+        if self.room.admits(bytes, is_deletion(), owed) {
+            return Ok(());
+        }
+        self.refused_bytes = bytes;
+        self.room.ask_again();
+        self.wants_to_begin = !self.may_merge;
+        let will_spill = store.frozen_tables() > 0 || self.spill_frees_room(store, backlog);
+        let has_work = store.runs().has_merge_work() || !self.has_compacted;
+        let will_merge = has_work && !self.is_resting || !self.is_idle();
+        if self.wants_to_begin || will_merge || will_spill {
+            return Err(Error::Unavailable(Stall::MakingRoom));
+        }
+        let held = self.room.stored as usize + owed;
+        let limit = held + self.room_for_writes(store, backlog) as usize;
+        Err(Error::TooLarge { what: "volume on this disk", found: held + bytes, limit })
+    }
+
+    /// Only a spill lets the logs go, and lets a merge drop what the table's writes have replaced.
+    fn spill_frees_room(&self, store: &Store, backlog: usize) -> bool {
+        let has_grown = store.table_entries() > 0 || self.inventories > INVENTORIES_A_SPILL;
+        has_grown && self.is_full(store, backlog) && self.spill_fits(store)
+    }
+
+    fn is_full(&self, store: &Store, backlog: usize) -> bool {
+        !self.room.admits(self.refused_bytes, false, Self::owed(store, backlog))
+    }
+
+    pub fn spill_fits(&self, store: &Store) -> bool {
+        self.room.holds(store.encoded_bytes())
+    }
+
+    /// `logged` is what the logs have taken since the table was last frozen.
+    pub fn spill_is_due(&self, store: &Store, logged: usize, backlog: usize) -> bool {
+        let is_merging = self.merge.is_some() || store.runs().has_merge_work() && !self.is_resting;
+        logged.max(store.encoded_bytes()) >= self.room.table_bytes
+            || store.table_entries() >= self.limits.table_entries
+            || self.room.is_worth_spilling(store.table_entries() - store.keys())
+            || !is_merging && self.spill_frees_room(store, backlog)
+    }
+
+    /// A large volume's inventories can fill a log by themselves. But a spill's own must not call for the next.
+    pub fn weight_of_lists(&self, bytes: usize) -> usize {
+        bytes.min(self.room.table_bytes / LEAST_INVENTORIES_A_LOG)
+    }
+
+    pub fn spill_allows(&self) -> bool {
+        self.pace.spill_allows(self.room.table_bytes)
+    }
+
+    /// Writes wait only for a merge that can go on without them.
+    pub fn merges_allow(&self, store: &Store, backlog: usize) -> bool {
+        let can_go_on = self.merge.is_some()
+            || self.may_merge
+                && !self.is_resting
+                && store.runs().has_merge_work()
+                && !(self.listing.is_outdated() && self.is_tight(store, backlog));
+        !can_go_on || self.pace.merges_allow(self.limits.sizes.piece)
+    }
+
+    fn is_tight(&self, store: &Store, backlog: usize) -> bool {
+        self.room.tightness(Self::owed(store, backlog)) > 0.0 || self.is_full(store, backlog)
+    }
+
+    pub fn note_logged(&mut self, bytes: usize, entry_bytes: usize, store: &Store, backlog: usize) {
+        (self.may_merge, self.wants_to_begin) = (true, false);
+        self.room.note_written(bytes);
+        let extra_runs = store.runs().count().saturating_sub(self.limits.easy_runs);
+        let tightness = self.room.tightness(Self::owed(store, backlog));
+        self.pace.note_logged(entry_bytes, extra_runs, tightness, self.room.table_bytes);
+    }
+}
+
+/// Inventories.
+impl LayerFiles {
+    pub fn needs_an_inventory(&self) -> bool {
+        self.listing.is_outdated()
+    }
+
+    pub fn wants_a_record(&self) -> bool {
+        self.needs_an_inventory() || self.wants_to_begin
+    }
+
+    pub fn list_at(&mut self, counter: u64, store: &Store) -> impl Iterator<Item = Listed> {
+        self.inventories = self.inventories.saturating_add(1);
+        self.listing.list_at(counter, store.runs())
+    }
+
+    /// The counters in the names of the segments that are being written.
+    pub fn unfinished(&self) -> impl Iterator<Item = u64> {
+        let builds = self.spill.iter().chain(&self.merge);
+        builds.filter(|_| !Bug::MarkIgnoresSegments.is_planted()).map(|build| build.file.counter)
+    }
+
+    /// After a failure: the files that no record lists.
+    pub fn take_unlisted(&mut self) -> Vec<FileName> {
+        let builds = self.spill.take().into_iter().chain(self.merge.take());
+        let begun = builds.filter(|build| build.has_begun).map(|build| build.file);
+        begun.chain(self.listing.unlisted.drain(..)).collect()
+    }
+
+    pub fn into_files(self, store: &Store) -> impl Iterator<Item = FileName> {
+        self.listing.all(store.runs())
+    }
+}
+
+/// Spills and merges.
+impl LayerFiles {
+    pub fn next_job(&mut self) -> Option<VolumeJob> {
+        let piece = self.spill.iter_mut().chain(&mut self.merge).find_map(SegmentBuild::next_job);
+        piece.or_else(|| self.unwiped.pop().map(|table| VolumeJob(VolumeWork::Wipe(table))))
+    }
+
+    pub fn job_done(&mut self, done: DoneJob, store: &mut Store, bare: &mut BareInstance) {
+        let Some(MadePiece { place, job, piece }) = done.0 else { return };
+        let mut builds = self.spill.iter_mut().chain(&mut self.merge);
+        let Some(build) = builds.find(|build| build.place == place) else { return };
+        match piece {
+            Ok(piece) => build.take_piece(job, piece),
+            Err(failure) if failure.is_damage() => {
+                self.scrub.suspect(failure.file, bare);
+                self.give_up(place.lane, store, Some(failure.file));
+            }
+            Err(_) => self.rest(store),
+        }
+    }
+
+    /// The step can be made again, under another name.
+    pub fn give_up(&mut self, lane: Lane, store: &mut Store, damaged: Option<FileName>) {
+        let build = if lane == Lane::Merge { self.merge.take() } else { self.spill.take() };
+        if let Some(build) = build {
+            store.give_up(build.id, damaged);
+            self.listing.dead.extend(build.has_begun.then_some(build.file));
+        }
+    }
+
+    fn rest(&mut self, store: &mut Store) {
+        self.give_up(Lane::Merge, store, None);
+        self.is_resting = true;
+    }
+
+    fn next_name(&self, lane: Lane, acked: u64) -> (FileName, BuildPlace) {
+        let serial = self.serial;
+        (
+            FileName { counter: acked, kind: FileKind::Segment { serial } },
+            BuildPlace { lane, serial },
+        )
+    }
+
+    /// Lands the lane's step, if all of it is synced.
+    fn land(&mut self, lane: Lane, store: &mut Store) {
+        let build = if lane == Lane::Merge { &mut self.merge } else { &mut self.spill };
+        let Some(built) = build.as_mut().and_then(SegmentBuild::take_built) else { return };
+        *build = None;
+        self.listing.unlisted.extend(built.file().map(|made| made.file));
+        let landed = store.land(built);
+        if lane == Lane::Merge {
+            self.listing.note_merge(landed.retired);
+            self.backoff = Backoff::default();
+        }
+        self.has_compacted &= landed.spilled.is_none();
+        self.unwiped.extend(landed.spilled);
+        self.room.note_runs(store.runs());
+    }
+
+    /// Call it once every write of the frozen tables is in a sealed record, or will be in none.
+    pub fn begin_spill(&mut self, store: &Store) {
+        self.inventories = 0;
+        self.pace.begin_spill(store.frozen_bytes());
+    }
+
+    /// Goes on until the store has no frozen table. The background lane must be free for what this returns.
+    pub fn continue_spill(&mut self, keys: &Keys, acked: u64, store: &mut Store) -> Option<DiskOp> {
+        self.land(Lane::Background, store);
+        let (file, place) = self.next_name(Lane::Background, acked);
+        if self.spill.is_none() {
+            let job = store.next_spill(keys, file, self.limits.sizes)?;
+            self.spill = Some(SegmentBuild::new(job, file, place));
+            self.serial = self.serial.wrapping_add(1);
+        }
+        self.spill.as_mut()?.next_append()
+    }
+
+    pub fn spill_piece_synced(&mut self) {
+        let bytes = self.spill.as_mut().map_or(0, SegmentBuild::append_done);
+        self.pace.note_spilled(bytes);
+        self.room.note_written(bytes);
+    }
+
+    pub fn note_removal(&mut self) {
+        self.room.ask_again();
+    }
+
+    /// Starts what the merge lane is free for. `may_begin` is false while no record can follow a step.
+    pub fn drive(
+        &mut self,
+        keys: &Keys,
+        ownership: &Ownership,
+        (may_begin, backlog): (bool, usize),
+        store: &mut Store,
+        out: &mut Outputs,
+    ) {
+        self.listing.note_acked(ownership.acked());
+        self.land(Lane::Merge, store);
+        let is_serving = ownership.course == Course::Serve;
+        if self.merge.is_none() && self.may_merge && may_begin && is_serving && !self.is_resting {
+            self.begin_merge(keys, ownership.acked(), store, backlog);
+        }
+        if self.merge_task.is_none()
+            && let Some((task, op)) = self.next_op(is_serving, store)
+        {
+            self.merge_task = Some(task);
+            out.push_back(Output::Disk(Lane::Merge, op));
+        }
+    }
+
+    fn begin_merge(&mut self, keys: &Keys, acked: u64, store: &mut Store, backlog: usize) {
+        let is_tight = self.is_tight(store, backlog);
+        if is_tight && !std::mem::replace(&mut self.has_compacted, true) {
+            store.compact();
+        }
+        let has_room = match is_tight {
+            true => self.listing.is_settled() && self.disk_is_idle(),
+            false => self.listing.unacked_inventories() < MOST_UNACKED,
+        };
+        let (file, place) = self.next_name(Lane::Merge, acked);
+        if has_room && let Some(job) = store.next_merge(keys, file, self.limits.sizes) {
+            self.merge = Some(SegmentBuild::new(job, file, place));
+            (self.serial, self.has_just_checked) = (self.serial.wrapping_add(1), false);
+        }
+    }
+
+    /// The scrub gets one turn for each step of a merge.
+    fn next_op(&mut self, is_serving: bool, store: &Store) -> Option<(MergeTask, DiskOp)> {
+        if !self.listing.dead.is_empty() {
+            let dead = std::mem::take(&mut self.listing.dead);
+            return Some((MergeTask::Removing, DiskOp::Remove(dead)));
+        }
+        if is_serving
+            && !(self.has_just_checked && self.merge.is_some())
+            && let Some(check) = self.scrub.next_check(store.runs())
+        {
+            self.has_just_checked = true;
+            return Some((MergeTask::Checking, check));
+        }
+        Some((MergeTask::Piece, self.merge.as_mut()?.next_append()?))
+    }
+
+    /// Takes the end of the merge lane's operation. No write rests on that, so a shortage ends nothing.
+    pub fn disk_done(&mut self, result: DiskResult, store: &mut Store, bare: &mut BareInstance) {
+        match (self.merge_task.take(), result) {
+            (Some(MergeTask::Checking), Ok(DiskReply::Unfinished)) => {
+                self.scrub.check_is_unfinished();
+            }
+            (Some(MergeTask::Checking), Ok(reply)) => {
+                let faults = if let DiskReply::Unsound(faults) = reply { faults } else { vec![] };
+                if self.scrub.check_done(&Vec::from_iter(faults.iter().map(|it| it.0)), bare) {
+                    store.forget_damage();
+                }
+            }
+            (Some(MergeTask::Piece), Ok(DiskReply::Damaged)) => {
+                bare.ask_who_owns();
+                self.rest(store);
+            }
+            (Some(MergeTask::Piece), Ok(_)) => {
+                let bytes = self.merge.as_mut().map_or(0, SegmentBuild::append_done);
+                self.pace.note_merged(bytes);
+                self.room.note_written(bytes);
+            }
+            (Some(MergeTask::Piece), Err(error)) if is_shortage(&error) => self.rest(store),
+            (Some(MergeTask::Removing), Ok(_)) => self.note_removal(),
+            // The next scrub, or the next launch, does it.
+            (_, Err(error)) if is_shortage(&error) => {}
+            (_, Err(error)) => bare.storage_failed(Error::disk(error)),
+            (None, Ok(_)) => {}
+        }
+    }
+
+    pub fn suspect(&mut self, file: FileName, bare: &mut BareInstance) {
+        self.scrub.suspect(file, bare);
+    }
+
+    pub fn check(&mut self, store: &mut Store) {
+        self.room.ask_again();
+        if self.scrub.plan(store.runs()) {
+            store.forget_damage();
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! A boot's check of the segments that a state lists, for a volume with one copy.
+//!
+//! One write on a damaged copy makes the true disk stale, so this comes before any fence or claim.
+
+use super::load::corrupt;
+use crate::Error;
+use crate::disk::{DiskOp, FileName, SegmentDepth, SegmentFault};
+use std::collections::BTreeSet;
+use tallyguard_layout::Listed;
+
+pub(super) struct SegmentCheck {
+    depth: SegmentDepth,
+    segments: Vec<Listed>,
+    /// Those that the last check found sound.
+    sound: BTreeSet<FileName>,
+}
+
+/// Why the segments will not do.
+pub(super) struct UnsoundSegments {
+    pub refusal: Error,
+    /// Each was there a moment ago, and has gone. A busy owner's merges do that.
+    pub may_be_replaced: bool,
+}
+
+impl SegmentCheck {
+    pub fn new(depth: SegmentDepth) -> Self {
+        Self { depth, segments: Vec::new(), sound: BTreeSet::new() }
+    }
+
+    pub fn hashes(&self) -> bool {
+        self.depth != SegmentDepth::Length
+    }
+
+    /// Returns how many bytes the disk has to read for it.
+    pub fn begin(&mut self, segments: Vec<Listed>) -> usize {
+        self.segments = segments;
+        let new = self.segments.iter().filter(|it| self.hashes() && !self.sound.contains(&it.file));
+        new.map(|it| it.length as usize).sum()
+    }
+
+    pub fn op(&self) -> DiskOp {
+        DiskOp::CheckSegments { segments: self.segments.clone(), depth: self.depth }
+    }
+
+    /// `listing` is the directory as this look began, in order.
+    pub fn end(
+        &mut self,
+        faults: &[(FileName, SegmentFault)],
+        listing: &[FileName],
+    ) -> Result<(), UnsoundSegments> {
+        let was_there = |file| self.sound.contains(file) || listing.binary_search(file).is_ok();
+        let worst =
+            faults.iter().find(|(file, fault)| *fault != SegmentFault::Missing || !was_there(file));
+        let may_be_replaced = worst.is_none();
+        let named = worst.or(faults.first());
+        self.sound = self.segments.iter().map(|it| it.file).collect();
+        faults.iter().for_each(|(file, _)| _ = self.sound.remove(file));
+        let Some(&(file, fault)) = named else { return Ok(()) };
+        let others = match faults.len() - 1 {
+            0 => String::new(),
+            more => format!(", and {more} more of its segments are not sound"),
+        };
+        let advice = "A sound file of that name, from any copy of the volume, can replace it";
+        let refusal = corrupt(file, format_args!("{fault}{others}. {advice}"));
+        Err(UnsoundSegments { refusal, may_be_replaced })
+    }
+}

@@ -1,0 +1,119 @@
+//! A file that holds the room which a volume with segments keeps for deletions and merges.
+//!
+//! The free bytes that a file system reports leave out quotas, and others can take them. Room that a file
+//! has been given is sure. A write that finds the disk full takes some of it.
+
+use crate::disk::is_full;
+use rustix::fs::{FallocateFlags, fallocate};
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Mutex, MutexGuard};
+use tallyguard_enclave::Dir;
+
+const NAME: &str = "reserve";
+/// It grows and shrinks by this share of its size.
+const STEPS: u64 = 32;
+const LEAST_STEP: u64 = 64 << 10;
+
+#[derive(Default)]
+pub(super) struct ReserveFile {
+    /// One more than the size that the volume wants, or 0 if it has not said.
+    wanted: AtomicU64,
+    /// Held while the file changes, and while a write takes what it gave up.
+    changing: Mutex<()>,
+}
+
+impl ReserveFile {
+    pub fn want(&self, bytes: u64) {
+        self.wanted.store(bytes.saturating_add(1), Ordering::Relaxed);
+    }
+
+    pub fn is_wanted(&self) -> bool {
+        self.wanted.load(Ordering::Relaxed) > 1
+    }
+
+    /// Brings the file to its size, and says how much the disk would take. If the file does not fit, that is
+    /// only what it holds, whatever is said to be `free`.
+    pub fn room(&self, dir: &Dir, free: impl Fn() -> u64) -> u64 {
+        let Some(wanted) = self.wanted.load(Ordering::Relaxed).checked_sub(1) else {
+            return free();
+        };
+        let _changing = self.lock();
+        match resize(dir, wanted) {
+            Ok(held) if held < wanted => held,
+            Ok(held) => free().saturating_add(held),
+            Err(error) if is_full(&error) => 0,
+            // The volume then has only the file system's word.
+            Err(_) => free(),
+        }
+    }
+
+    /// Repeats `write` with more of the reserve's room, for as long as it finds the disk full.
+    pub fn spend_on<T>(
+        &self,
+        dir: &Dir,
+        mut write: impl FnMut() -> io::Result<T>,
+    ) -> io::Result<T> {
+        let mut changing = None;
+        loop {
+            match write() {
+                Err(error) if is_full(&error) && self.is_wanted() => {
+                    changing.get_or_insert_with(|| self.lock());
+                    if !shrink(dir).unwrap_or(false) {
+                        return Err(error);
+                    }
+                }
+                written => return written,
+            }
+        }
+    }
+
+    fn lock(&self) -> MutexGuard<'_, ()> {
+        self.changing.lock().expect("no disk operation panics")
+    }
+}
+
+fn step_for(size: u64) -> u64 {
+    (size / STEPS).max(LEAST_STEP)
+}
+
+/// Returns how much it then holds.
+fn resize(dir: &Dir, wanted: u64) -> io::Result<u64> {
+    if wanted == 0 {
+        return dir.remove_if_present(NAME).map(|()| 0);
+    }
+    let file = match dir.open_to_rewrite(NAME) {
+        Err(error) if error.kind() == ErrorKind::NotFound => dir.create(NAME),
+        opened => opened,
+    }?;
+    let found = file.metadata()?;
+    // A copy of it may be a hole.
+    let mut held = if found.blocks() * 512 < found.len() { 0 } else { found.len() };
+    if held > wanted + step_for(wanted) {
+        return file.set_len(wanted).map(|()| wanted);
+    }
+    while held < wanted {
+        let step = step_for(wanted).min(wanted - held);
+        match fallocate(&file, FallocateFlags::empty(), held, step).map_err(io::Error::from) {
+            Ok(()) => held += step,
+            // A sync needs a little room too.
+            Err(error) if is_full(&error) => return cut(&file, held, LEAST_STEP),
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(held)
+}
+
+/// Returns whether it had anything to give.
+fn shrink(dir: &Dir) -> io::Result<bool> {
+    let file = dir.open_to_rewrite(NAME)?;
+    let held = file.metadata()?.len();
+    cut(&file, held, step_for(held)).map(|left| left < held)
+}
+
+fn cut(file: &File, held: u64, bytes: u64) -> io::Result<u64> {
+    let left = held.saturating_sub(bytes);
+    file.set_len(left).map(|()| left)
+}

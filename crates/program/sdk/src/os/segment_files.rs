@@ -1,0 +1,94 @@
+//! A volume's segments in a real directory. They never change, and can be too many to hold open.
+
+use super::host_log::tell_host;
+use super::inherited::about;
+use super::open_segments::OpenSegments;
+use super::reserve::ReserveFile;
+use super::segment_hashes::{SegmentHashes, has_hash};
+use crate::{DiskReply, DiskResult, Ends, FileName, News};
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::sync::{Arc, Mutex, MutexGuard};
+use tallyguard_enclave::{Dir, FileId};
+use tallyguard_layout::Listed;
+
+#[derive(Default)]
+pub(super) struct SegmentFiles {
+    /// A spill's and a merge's.
+    growing: Mutex<Vec<(FileName, Arc<File>)>>,
+    pub open: OpenSegments,
+    pub hashes: SegmentHashes,
+    pub reserve: ReserveFile,
+}
+
+impl SegmentFiles {
+    pub fn append(
+        &self,
+        dir: &Dir,
+        name: FileName,
+        (offset, bytes): (u64, &[u8]),
+        ends: Ends,
+    ) -> DiskResult {
+        if offset == 0 {
+            let file = self.reserve.spend_on(dir, || dir.create(&name.to_string()))?;
+            self.growing().push((name, file.into()));
+        }
+        let file = self.growing().iter().find(|it| it.0 == name).map(|it| it.1.clone());
+        let file = file.ok_or(ErrorKind::NotFound)?;
+        self.reserve.spend_on(dir, || file.write_all_at(bytes, offset))?;
+        file.sync_data()?;
+        let Ends::File(hash) = ends else { return Ok(DiskReply::Done) };
+        self.growing().retain(|it| it.0 != name);
+        self.finish(dir, &file, Listed { file: name, length: offset + bytes.len() as u64, hash })
+    }
+
+    /// The files that it replaces are removed next, so it must be sound.
+    fn finish(&self, dir: &Dir, file: &File, listed: Listed) -> DiskResult {
+        dir.prepare_sync()?.sync()?;
+        dir.check_in_place()?;
+        match dir.check_holds(&listed.file.to_string(), FileId::of(file)?, listed.length) {
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+            Ok(()) if has_hash(file, &listed)? => {
+                self.hashes.note_made(listed.file, file).map(|()| DiskReply::Done)
+            }
+            _ => Ok(DiskReply::Damaged),
+        }
+    }
+
+    pub fn remove(&self, dir: &Dir, name: FileName) -> io::Result<()> {
+        self.growing().retain(|it| it.0 != name);
+        let removed = dir.remove_if_present(&name.to_string());
+        self.open.close(name);
+        self.hashes.forget(name);
+        // A boot passes over a directory that has taken the name.
+        removed.or_else(|it| {
+            if it.kind() == ErrorKind::IsADirectory { Ok(()) } else { Err(about(name)(it)) }
+        })
+    }
+
+    pub fn note(&self, news: News) {
+        match news {
+            News::Reserve(bytes) => self.reserve.want(bytes),
+            News::SegmentIsDamaged(file) => {
+                self.open.distrust(file, true);
+                self.hashes.forget(file);
+                tell_host(format_args!(
+                    "warning: the volume's file {file} is damaged or missing. Reads of its damaged \
+                     part fail, and the next boot is refused. Put a sound file of that name in its \
+                     place, from any copy of the volume"
+                ));
+            }
+            News::SegmentIsSound(file) => {
+                self.open.distrust(file, false);
+                tell_host(format_args!("the volume's file {file} is sound again"));
+            }
+            News::Scrubbed => tell_host("the scrub has read every segment that the boot did not"),
+            _ => {}
+        }
+    }
+
+    fn growing(&self) -> MutexGuard<'_, Vec<(FileName, Arc<File>)>> {
+        self.growing.lock().expect("no disk operation panics")
+    }
+}

@@ -1,0 +1,157 @@
+//! Checks segments against an inventory, on several threads, and remembers which it has hashed.
+
+use crate::disk::{SegmentDepth, SegmentFault, is_shortage};
+use crate::signals::with_signals_blocked;
+use crate::{DiskReply, DiskResult, FileName};
+use rustix::fs::{Advice, fadvise};
+use std::collections::HashMap;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+use tallyguard_enclave::Dir;
+use tallyguard_layout::Listed;
+
+/// A core hashes over 2 GB a second. The others keep the disk's queue full.
+const THREADS: usize = 8;
+const READ_BYTES: usize = 512 << 10;
+/// After this it begins no further file, and answers. A boot that hears nothing from its disk times out.
+const LONGEST_TURN: Duration = Duration::from_millis(500);
+
+/// Whoever changes a file or puts another in its place changes this.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct SegmentStamp {
+    inode: u64,
+    length: u64,
+    changed: (i64, i64),
+}
+
+/// What was found of a file while it had this stamp. It has been synced.
+#[derive(Clone, Copy)]
+struct SeenSegment {
+    stamp: SegmentStamp,
+    /// None if it was not hashed.
+    matches: Option<bool>,
+}
+
+#[derive(Default)]
+pub(super) struct SegmentHashes(Mutex<HashMap<FileName, SeenSegment>>);
+
+type SegmentVerdict = io::Result<Option<SegmentFault>>;
+
+impl SegmentHashes {
+    pub fn check(&self, dir: &Dir, segments: &[Listed], depth: SegmentDepth) -> DiskResult {
+        let (mut faults, mut unknown) = (Vec::new(), Vec::new());
+        for listed in segments {
+            match self.recall(dir, listed, depth)? {
+                Some(fault) => faults.extend(fault.map(|fault| (listed.file, fault))),
+                None => unknown.push(listed),
+            }
+        }
+        let (start, next) = (Instant::now(), AtomicUsize::new(0));
+        let work = || {
+            let taken = std::iter::from_fn(|| {
+                let is_in_time = depth == SegmentDepth::Rehash || start.elapsed() < LONGEST_TURN;
+                is_in_time.then(|| unknown.get(next.fetch_add(1, Ordering::Relaxed)))?
+            });
+            Vec::from_iter(taken.map(|listed| (listed.file, self.examine(dir, listed, depth))))
+        };
+        let verdicts = std::thread::scope(|scope| {
+            let spawn =
+                |_| with_signals_blocked(|| std::thread::Builder::new().spawn_scoped(scope, work));
+            let helpers = Vec::from_iter((1..THREADS.min(unknown.len())).flat_map(spawn));
+            let own = work();
+            let theirs = helpers.into_iter().flat_map(|it| it.join().expect("no check panics"));
+            Vec::from_iter(theirs.chain(own))
+        });
+        let is_finished = verdicts.len() == unknown.len();
+        for (file, verdict) in verdicts {
+            faults.extend(verdict.map_err(super::inherited::about(file))?.map(|it| (file, it)));
+        }
+        faults.sort_unstable_by_key(|it| it.0);
+        Ok(match faults.is_empty() {
+            _ if !is_finished => DiskReply::Unfinished,
+            true => DiskReply::Done,
+            false => DiskReply::Unsound(faults),
+        })
+    }
+
+    /// Takes a file that this instance has written, synced and found to match.
+    pub fn note_made(&self, name: FileName, file: &File) -> io::Result<()> {
+        let stamp = SegmentStamp::of(file)?;
+        self.seen().insert(name, SeenSegment { stamp, matches: Some(true) });
+        Ok(())
+    }
+
+    pub fn forget(&self, name: FileName) {
+        self.seen().remove(&name);
+    }
+
+    /// A standby never hears which files its owner has removed.
+    pub fn keep_only(&self, present: &[FileName]) {
+        let present = std::collections::HashSet::<_>::from_iter(present);
+        self.seen().retain(|name, _| present.contains(name));
+    }
+
+    /// The verdict, if the file need not be read for it.
+    fn recall(
+        &self,
+        dir: &Dir,
+        listed: &Listed,
+        depth: SegmentDepth,
+    ) -> io::Result<Option<Option<SegmentFault>>> {
+        let seen = self.seen().get(&listed.file).copied();
+        let Some(seen) = seen.filter(|_| depth != SegmentDepth::Rehash) else { return Ok(None) };
+        let Some(file) = dir.open_if_regular(&listed.file.to_string())? else {
+            return Ok(Some(Some(SegmentFault::Missing)));
+        };
+        let matches = seen.matches.or((depth == SegmentDepth::Length).then_some(true));
+        let is_unchanged = SegmentStamp::of(&file)? == seen.stamp;
+        Ok(matches.filter(|_| is_unchanged).map(|it| (!it).then_some(SegmentFault::Damaged)))
+    }
+
+    fn examine(&self, dir: &Dir, listed: &Listed, depth: SegmentDepth) -> SegmentVerdict {
+        let Some(file) = dir.open_if_regular(&listed.file.to_string())? else {
+            return Ok(Some(SegmentFault::Missing));
+        };
+        let stamp = SegmentStamp::of(&file)?;
+        if stamp.length < listed.length {
+            return Ok(Some(SegmentFault::CutShort));
+        }
+        // It may be a copy that was never synced. If this fails, the cache has bytes that the disk lacks,
+        // and a second sync would succeed. So the next launch is made to read the disk itself.
+        file.sync_data().inspect_err(|_| _ = fadvise(&file, 0, None, Advice::DontNeed))?;
+        let matches =
+            (depth != SegmentDepth::Length).then(|| has_hash(&file, listed)).transpose()?;
+        self.seen().insert(listed.file, SeenSegment { stamp, matches });
+        Ok((matches == Some(false)).then_some(SegmentFault::Damaged))
+    }
+
+    fn seen(&self) -> MutexGuard<'_, HashMap<FileName, SeenSegment>> {
+        self.0.lock().expect("no disk operation panics")
+    }
+}
+
+impl SegmentStamp {
+    fn of(file: &File) -> io::Result<Self> {
+        let it = file.metadata()?;
+        Ok(Self { inode: it.ino(), length: it.len(), changed: (it.ctime(), it.ctime_nsec()) })
+    }
+}
+
+/// Whether the file starts with the listed bytes. A sector that cannot be read is damage too.
+pub(super) fn has_hash(file: &File, listed: &Listed) -> io::Result<bool> {
+    let mut buffer = vec![0; READ_BYTES.min(listed.length as usize)];
+    let mut hasher = blake3::Hasher::new();
+    for offset in (0..listed.length).step_by(READ_BYTES) {
+        let piece = &mut buffer[..READ_BYTES.min((listed.length - offset) as usize)];
+        match file.read_exact_at(piece, offset) {
+            Ok(()) => hasher.update(piece),
+            Err(error) if is_shortage(&error) => return Err(error),
+            Err(_) => return Ok(false),
+        };
+    }
+    Ok(hasher.finalize() == listed.hash.0)
+}

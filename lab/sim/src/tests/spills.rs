@@ -1,0 +1,81 @@
+//! The usual chaos, on volumes that spill every few writes.
+
+use super::NEED_SPILLS;
+use super::planted::is_caught_when_run;
+use crate::hard::Hard;
+use crate::plan::Plan;
+use crate::story::{Run, run_with};
+use std::collections::BTreeSet;
+use std::ops::Range;
+use tallyguard_protocol::planted::Bug;
+
+const SEEDS: Range<u64> = 0..2000;
+
+fn run(seed: u64) -> Run {
+    run_with(seed, |rng| {
+        let plan = match seed % 4 {
+            0 => Plan::draw(rng),
+            1 => Plan::draw(rng).with_standbys(),
+            2 => Plan::draw(rng).with_damage(),
+            _ => Plan::draw_with_failing_syncs(rng),
+        };
+        plan.with_spills(rng)
+    })
+}
+
+fn play(seeds: Range<u64>) {
+    let mut reached = BTreeSet::new();
+    for seed in seeds {
+        let run = run(seed);
+        assert_eq!(run.violation, None, "seed {seed}");
+        reached.extend(run.reached);
+    }
+    let wanted = Hard::ALL.iter().filter(|state| NEED_SPILLS.contains(state));
+    assert_eq!(
+        Vec::from_iter(wanted.filter(|state| !reached.contains(state))),
+        [&Hard::Spilled; 0]
+    );
+}
+
+#[test]
+fn volumes_that_spill_and_merge_keep_every_promise() {
+    play(0..48);
+}
+
+#[test]
+#[ignore = "it takes minutes"]
+fn volumes_that_spill_and_merge_keep_every_promise_at_length() {
+    std::thread::scope(|scope| {
+        (0..8).for_each(|part| _ = scope.spawn(move || play(part * 1000..(part + 1) * 1000)));
+    });
+}
+
+#[test]
+fn a_segment_that_is_removed_before_the_ack_is_caught() {
+    is_caught_when_run(run, SEEDS, Bug::RemovesSegmentsBeforeTheAck, "ended for no good reason");
+}
+
+#[test]
+fn a_segment_that_is_removed_under_a_reader_is_caught() {
+    is_caught_when_run(run, SEEDS, Bug::UnlistsUnderAReader, "failed for no good reason");
+}
+
+#[test]
+fn a_mark_that_passes_an_unfinished_segment_is_caught() {
+    is_caught_when_run(run, SEEDS, Bug::MarkIgnoresSegments, "which was dead");
+}
+
+#[test]
+fn a_fenced_owner_that_reports_damage_is_caught() {
+    is_caught_when_run(run, SEEDS, Bug::ReportsDamageUnconfirmed, "which nobody damaged");
+}
+
+#[test]
+fn a_boot_that_checks_no_segment_is_caught() {
+    is_caught_when_run(run, SEEDS, Bug::BootSkipsSegments, "booted on the damaged");
+}
+
+#[test]
+fn a_replay_that_forgets_deletions_is_caught() {
+    is_caught_when_run(run, SEEDS, Bug::ReplayDropsDeletions, "");
+}
