@@ -1,25 +1,42 @@
 //! When to ask again. Programs that all wait must not keep up the overload that they wait for.
 
-/// Ticks of silence before the first resend. The agent resends sooner; this is for hosts that do not.
-const FIRST_TIMEOUT: u32 = 4;
+/// The most ticks of silence before the first resend. The agent resends sooner; this is for hosts that do not.
+const MOST_PATIENCE: u32 = 4;
 /// Short enough for a call to outlast a failure that ends well within its timeout.
 const LONGEST_PAUSE: u32 = 20;
 /// Pauses this long are cut by up to a quarter, so that a fleet does not resend in step.
 const SPREAD_FROM: u32 = 8;
 
-/// Each pause grows with the wait so far. Start a new one when the cell answers.
-#[derive(Default)]
+/// Each pause grows with the wait so far.
 pub(super) struct Backoff {
     /// Ticks before the last resend, and since.
     waited: u32,
     paused: u32,
+    /// Ticks in which an answer should come.
+    patience: u32,
+}
+
+impl Default for Backoff {
+    fn default() -> Self {
+        Self { waited: 0, paused: 0, patience: MOST_PATIENCE }
+    }
 }
 
 impl Backoff {
+    /// Starts afresh. A cell that answers within a tick is asked again after one, and a far or
+    /// slow one gets longer.
+    pub fn answered(&mut self, is_latest_request: bool) {
+        let took = self.paused + if is_latest_request { 0 } else { self.waited };
+        *self = Self { patience: (2 * took + 1).min(MOST_PATIENCE), ..Self::default() };
+    }
+
     /// Returns whether a resend is due. That is sooner if the last request was `turned_away`, since
     /// no answer to it can come.
     pub fn tick(&mut self, turned_away: bool, random: u64) -> bool {
-        let pause = if turned_away { self.waited / 2 } else { self.waited + FIRST_TIMEOUT };
+        let pause = match turned_away {
+            true => self.waited / 2,
+            false => self.waited / 2 + self.patience,
+        };
         let pause = pause.clamp(1, LONGEST_PAUSE);
         let spread = if pause < SPREAD_FROM { 0 } else { random % u64::from(pause / 4 + 1) };
         self.paused += 1;
@@ -28,5 +45,26 @@ impl Backoff {
             self.waited = (2 * LONGEST_PAUSE).min(self.waited + std::mem::take(&mut self.paused));
         }
         is_due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn ticks_until_a_resend(backoff: &mut Backoff) -> usize {
+        (1..).find(|_| backoff.tick(false, 0)).unwrap()
+    }
+
+    #[test]
+    fn a_lost_message_costs_one_tick_unless_the_cell_was_slow_to_answer() {
+        let mut backoff = Backoff::default();
+        assert_eq!(ticks_until_a_resend(&mut backoff), 4);
+        // The resend was answered at once, so the first request had been lost.
+        backoff.answered(true);
+        assert_eq!([(); 4].map(|()| ticks_until_a_resend(&mut backoff)), [1, 1, 2, 3]);
+        // The first request was answered after all.
+        backoff.answered(false);
+        assert_eq!(ticks_until_a_resend(&mut backoff), 4);
     }
 }

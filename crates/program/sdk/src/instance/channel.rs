@@ -313,7 +313,8 @@ impl MeshChannel {
         };
         self.first_unanswered = serial + 1;
         self.prompt_resends = 0;
-        (self.backoff, self.doubt) = (Backoff::default(), None);
+        self.backoff.answered(serial == latest);
+        self.doubt = None;
         // The timer has just been reset, but no answer will come for what was turned away.
         self.resend_due |= self.turned_away && serial < latest;
         self.has_heard = true;
