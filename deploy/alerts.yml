@@ -113,7 +113,7 @@ groups:
         annotations:
           summary: The disk of {{ $labels.instance }} is {{ $labels.fault }}. Mend it. Restart the node only if it stays hung or old_log, once the other voters are healthy.
           description: >-
-            The node cannot store writes. Repair its disk, which needs no restart unless it stays `hung` or its old log
+            The node cannot store writes, or stores them slowly. Repair its disk, which needs no restart unless it stays `hung` or its old log
             stays. Then restart it once the other voters are healthy.
           runbook: docs/operate/node-disks.md#when-a-disk-fails
       - alert: TallyguardDiskTooSmall

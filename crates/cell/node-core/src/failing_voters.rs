@@ -33,7 +33,7 @@ impl FailingVoters {
         let needs_a_leader = Bug::LeaderAloneJudgesVoters.is_planted();
         let fails = |&voter: &MemberId| match needs_a_leader || links.is_poor(voter) {
             true => !failure_detector.is_healthy(voter),
-            false => !failure_detector.keeps_up(voter),
+            false => !failure_detector.keeps_pace(voter),
         };
         let longer = |voter| self.failed_for.get(&voter).map_or(Duration::ZERO, |&it| it + step);
         let failing = state.membership.all_voters().filter(fails);

@@ -81,6 +81,8 @@ pub(crate) struct FailureDetector {
     pub clients: ClientTraffic,
     /// Pairs of other members, of which the first has long found its link to the second poor.
     pub cut_links: BTreeSet<(MemberId, MemberId)>,
+    /// See [`SlowDisks::slow`](crate::slow_disks::SlowDisks::slow).
+    pub slow_disks: BTreeSet<MemberId>,
     own_launch: Peer,
     own: Heartbeat,
     now: Duration,
@@ -103,6 +105,7 @@ impl FailureDetector {
             level: LEVEL,
             clients: ClientTraffic::default(),
             cut_links: BTreeSet::new(),
+            slow_disks: BTreeSet::new(),
             own: Heartbeat::default(),
             now: Duration::ZERO,
             contacts,
@@ -314,8 +317,12 @@ impl FailureDetector {
         self.last_kept_up.get(&member).is_some_and(|&last| self.now - last <= time)
     }
 
+    pub fn keeps_pace(&self, member: MemberId) -> bool {
+        self.keeps_up(member) && !self.slow_disks.contains(&member)
+    }
+
     pub fn is_healthy(&self, member: MemberId) -> bool {
-        self.keeps_up(member) && self.heartbeat(member).is_some_and(|it| it.leader.is_some())
+        self.keeps_pace(member) && self.heartbeat(member).is_some_and(|it| it.leader.is_some())
     }
 
     pub fn member_for(&self, member: MemberId) -> Duration {

@@ -22,7 +22,7 @@
 //! | `consensus` | The Raft library, its storage and its elections |
 //! | `patches` | Checking the records from a joiner's old disk against a snapshot |
 //! | `state` | What the log's entries build: volumes, membership and policy |
-//! | `failure_detector`, `failing_voters`, `reconciler`, `sync_probe` | Who is healthy, and the leader's next change of members |
+//! | `failure_detector`, `slow_disks`, `failing_voters`, `reconciler`, `sync_probe` | Who is healthy, and the leader's next change of members |
 //! | `unwritten_founders` | Vacating the seat of a founder that never had a log |
 //! | `links`, `catch_up`, `leader_watch` | Going round a poor link, and replacing a slow leader |
 //! | `log`, `stored_records` | What goes to disk, and how a recovery reads it |
@@ -61,6 +61,7 @@ mod reconciler;
 #[cfg(test)]
 mod released_formats;
 mod round_trip;
+mod slow_disks;
 mod state;
 mod stored_records;
 mod sync_probe;

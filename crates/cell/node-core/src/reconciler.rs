@@ -5,9 +5,11 @@
 
 use crate::consensus::Consensus;
 use crate::disk_trial::DiskTrial;
+use crate::failing_voters::SPARE_AFTER;
 use crate::failure_detector::{ClientTraffic, FailureDetector};
 use crate::links::Links;
 use crate::newcomers::Opinion;
+use crate::slow_disks::{MUCH_LONGER, SlowDisks};
 use crate::state::{Change, Holder, Peer, State};
 use crate::sync_probe::{ProbeVerdict, SyncProbe};
 use crate::unwritten_founders::UnwrittenFounders;
@@ -20,17 +22,20 @@ use tallyguard_protocol::planted::Bug;
 
 /// A change of voters waits this long for other joiners, so that they go in together.
 const GATHER: Duration = Duration::from_millis(250);
-/// A voter whose syncs take this long would soon hand the lead on again. So a leader whose disk
-/// stalls passes it over, until a write has waited for [`WORSE_THAN_SLOW`].
-const STALLS_AT_TIMES: Duration = Duration::from_millis(200);
-const WORSE_THAN_SLOW: Duration = Duration::from_secs(3);
 
 /// What a seat adds to a set of voters. Each outweighs a whole cell of the one before.
 mod cost {
     pub const FOLLOWER: u32 = 1;
     pub const UNHEALTHY: u32 = 10;
     pub const SPARE: u32 = 100;
-    pub const LOST: u32 = 1000;
+    /// A lost voter that still syncs, if slowly.
+    pub const SLOW: u32 = 1_000;
+    pub const SLOW_SPARE: u32 = 10_000;
+    pub const LOST: u32 = 100_000;
+
+    pub fn is_a_spares(cost: u32) -> bool {
+        cost == SPARE || cost == SLOW_SPARE
+    }
 }
 
 pub(crate) enum ReconcileStep {
@@ -50,6 +55,7 @@ pub(crate) struct Reconciler<'a> {
     pub failure_detector: &'a FailureDetector,
     pub consensus: &'a Consensus,
     pub links: &'a Links,
+    pub slow_disks: &'a SlowDisks,
     /// The leader's own.
     pub opinions: &'a [Opinion],
     pub now: Duration,
@@ -119,9 +125,10 @@ impl<'a> Reconciler<'a> {
         if syncs {
             return None;
         }
+        // A voter whose disk is not much quicker than ours would soon hand the lead on again.
         let will_do = |&voter: &MemberId| {
-            consensus.longest_wait_for_disk(self.now) > WORSE_THAN_SLOW
-                || self.links.sync_time_of(voter) < STALLS_AT_TIMES
+            self.links.sync_time_of(voter) < consensus.longest_wait_for_disk(self.now) / MUCH_LONGER
+                || self.links.sync_time_of(voter).is_zero()
                 || Bug::HandoverIgnoresSlowSyncs.is_planted()
                 || Bug::HandoverIgnoresDisks.is_planted()
         };
@@ -300,7 +307,7 @@ impl<'a> Reconciler<'a> {
         // Nor may that give a spare the vote of one that only we find unhealthy.
         let takes_spares = choices.iter().all(|it| it.cost >= cost::SPARE || is_healthy(it));
         let fits = |choice: &Choice| {
-            !shrinks || (is_healthy(choice) && (takes_spares || choice.cost != cost::SPARE))
+            !shrinks || (is_healthy(choice) && (takes_spares || !cost::is_a_spares(choice.cost)))
         };
         let best = |choices: &[Choice], required| {
             let fitting: Vec<Choice> = choices.iter().copied().filter(fits).collect();
@@ -337,16 +344,27 @@ impl<'a> Reconciler<'a> {
         says_so(self.me) && (!self.links.is_poor(voter) || membership.has_majority(agrees))
     }
 
+    fn cost_of_lost(&self, voter: MemberId) -> u32 {
+        let still_votes = self.failure_detector.has_kept_up_within(voter, SPARE_AFTER);
+        if still_votes { cost::SLOW } else { cost::LOST }
+    }
+
     fn choice(&self, seat: &'a Seat) -> Option<Choice<'a>> {
         let membership = &self.state.membership;
         let joiner = membership.learner_of(seat.id).filter(|learner| self.is_ready(learner));
         let may_stay = |it| self.state.is_admissible(&self.failure_detector.as_it_runs(it));
         let (holder, cost) = match (membership.voter_of(seat.id), joiner) {
             (None, None) => return None,
+            (None, Some(spare)) if self.slow_disks.may_be_slow(spare.peer.member) => {
+                (spare, cost::SLOW_SPARE)
+            }
             (None, Some(spare)) => (spare, cost::SPARE),
             (Some(_), Some(joiner)) => (joiner, cost::FOLLOWER),
             (Some(voter), None) => match self.failure_detector.unhealthy_for(voter.peer.member) {
-                _ if self.is_lost(voter.peer.member) || !may_stay(voter) => (voter, cost::LOST),
+                _ if !may_stay(voter) => (voter, cost::LOST),
+                _ if self.is_lost(voter.peer.member) => {
+                    (voter, self.cost_of_lost(voter.peer.member))
+                }
                 unhealthy if !unhealthy.is_zero() => (voter, cost::UNHEALTHY),
                 _ if voter.peer.member == self.me => (voter, 0),
                 _ => (voter, cost::FOLLOWER),
@@ -355,11 +373,11 @@ impl<'a> Reconciler<'a> {
         let member = holder.peer.member;
         let tenure = match self.failure_detector.heartbeat(member) {
             _ if joiner.is_some() || !may_stay(holder) => Tenure::None,
-            _ if cost < cost::LOST => Tenure::Sound,
+            _ if cost < cost::SLOW => Tenure::Sound,
             Some(_) => Tenure::Ailing,
             None => Tenure::None,
         };
-        let is_spare = cost == cost::SPARE && !Bug::SparesGoBySeat.is_planted();
+        let is_spare = cost::is_a_spares(cost) && !Bug::SparesGoBySeat.is_planted();
         let spare_since = if is_spare { holder.admitted } else { 0 };
         Some(Choice { seat, member, cost, spare_since, tenure })
     }

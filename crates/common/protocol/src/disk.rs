@@ -41,10 +41,13 @@ pub enum DiskFault {
     Lost,
     /// The node has moved to another directory, and its log in the old one could pass for its own.
     OldLog,
+    /// It is durable, but the cell does not count on it. Only a cell at level 7 says this.
+    Slow,
 }
 
 impl DiskFault {
-    pub const ALL: [Self; 5] = [Self::Hung, Self::Full, Self::Failing, Self::Lost, Self::OldLog];
+    pub const ALL: [Self; 6] =
+        [Self::Hung, Self::Full, Self::Failing, Self::Lost, Self::OldLog, Self::Slow];
 
     pub fn as_str(self) -> &'static str {
         match self {
@@ -53,6 +56,7 @@ impl DiskFault {
             Self::Failing => "failing",
             Self::Lost => "lost",
             Self::OldLog => "old_log",
+            Self::Slow => "slow",
         }
     }
 
@@ -62,6 +66,7 @@ impl DiskFault {
             Self::Hung => {
                 "its disk is hung or slow, and has not finished a write for over a second"
             }
+            Self::Slow => "its syncs take over 20 ms, and four times as long as other nodes' do",
             Self::Full => "its disk is full",
             Self::Failing => "its disk refuses writes",
             Self::Lost => "its data directory, or a log file in it, was deleted or replaced",

@@ -122,6 +122,8 @@ pub enum Bug {
     SparesGoBySeat,
     HandoverIgnoresDisks,
     HandoverIgnoresSlowSyncs,
+    OnlyStallsAreSlow,
+    DisksAreNotRetimed,
     OnlyWorkstationsKeepRecords,
     FloorsFollowOpening,
     LocalFileCountsAsRecorded,

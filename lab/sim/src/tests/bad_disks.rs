@@ -16,7 +16,7 @@ fn voting_followers(world: &World) -> Vec<NodeId> {
     world.live_ids(0).into_iter().filter(follows).collect()
 }
 
-fn slow_down(world: &mut World, nodes: &[NodeId], sync: Option<Duration>) {
+pub(super) fn slow_down(world: &mut World, nodes: &[NodeId], sync: Option<Duration>) {
     for &id in nodes {
         world.machine(world.nodes[id].place).slow_sync = sync;
     }
@@ -419,6 +419,29 @@ fn a_sound_spare_gets_the_vote_that_two_slow_nodes_cannot_keep() {
     for seed in 0..8 {
         assert!(sound_spare_gets_the_vote(3, 6, seed).unwrap(), "they trade the vote: {seed}");
     }
-    let by_seat = |seed| Bug::SparesGoBySeat.plant(|| sound_spare_gets_the_vote(3, 6, seed));
-    assert!((0..8).any(|seed| !by_seat(seed).unwrap()));
+}
+
+/// Seats 0, 3 and 6 share a vote. A disk that is slow only under a voter's load passes for quick on a spare.
+#[test]
+fn a_sound_spare_gets_the_vote_beside_two_disks_that_are_quick_while_idle() {
+    let gets_it = |seed| {
+        let mut world = quiet_world_with_spares(3, 4, seed, 2 * CALM_TIMEOUT).unwrap();
+        let on = |world: &World, machine| {
+            world.live_ids(0).into_iter().find(|&id| world.nodes[id].place.machine == machine)
+        };
+        let end = world.now + CALM_TIMEOUT;
+        while world.now < end {
+            for id in [0, 3].map(|machine| on(&world, machine)).into_iter().flatten() {
+                let sync = votes(&world, id).then_some(ms(1300));
+                slow_down(&mut world, &[id], sync);
+            }
+            world.run_for(ms(100)).unwrap();
+            if on(&world, 6).is_some_and(|id| votes(&world, id)) {
+                return true;
+            }
+        }
+        false
+    };
+    assert!((0..4).all(gets_it));
+    assert!(!Bug::SparesGoBySeat.plant(|| (0..4).all(gets_it)));
 }

@@ -20,6 +20,8 @@ mod seeds;
 #[cfg(debug_assertions)]
 mod shrunk;
 #[cfg(debug_assertions)]
+mod slow_voters;
+#[cfg(debug_assertions)]
 mod spills;
 #[cfg(debug_assertions)]
 mod standbys;

@@ -29,6 +29,7 @@ use crate::parking::KnownRules;
 use crate::quorum::Tips;
 use crate::reconciler::{ReconcileStep, Reconciler};
 use crate::round_trip::RoundTrip;
+use crate::slow_disks::SlowDisks;
 use crate::state::{Body, Entry, Holder, Peer, State, StateMachine};
 use crate::sync_probe::SyncProbe;
 use crate::unwritten_founders::UnwrittenFounders;
@@ -75,6 +76,7 @@ pub(crate) struct Member<T> {
     watched_term: u64,
     /// The term whose leader this member would replace.
     pub doubted_term: Option<u64>,
+    slow_disks: SlowDisks,
     failing_voters: FailingVoters,
     change_due_since: Option<Duration>,
     sync_probe: SyncProbe,
@@ -135,6 +137,7 @@ impl<T> Member<T> {
             leader_watch: LeaderWatch::default(),
             watched_term: 0,
             doubted_term: None,
+            slow_disks: SlowDisks::default(),
             failing_voters: FailingVoters::default(),
             change_due_since: None,
             sync_probe: SyncProbe::default(),
@@ -419,6 +422,12 @@ impl<T> Member<T> {
         let state = self.state_machine.state();
         failure_detector.review(now, self.heartbeat(now), &state.membership);
         failure_detector.cut_links = self.links.lasting_blames().collect();
+        let sync_time_of = |member| match member == self.me {
+            true => self.consensus.slow_sync_time().unwrap_or_default(),
+            false => self.links.sync_time_of(member),
+        };
+        self.slow_disks.review(state, failure_detector, sync_time_of, now);
+        failure_detector.slow_disks = self.slow_disks.slow();
         self.opinions = Newcomers { state, failure_detector }.opinions();
         self.failing_voters.review(state, failure_detector, &self.links);
         self.opinions.extend(self.failing_voters.opinions());
@@ -437,6 +446,7 @@ impl<T> Member<T> {
                 failure_detector,
                 consensus: &self.consensus,
                 links: &self.links,
+                slow_disks: &self.slow_disks,
                 opinions: &self.opinions,
                 now,
                 change_due_since: &mut self.change_due_since,
@@ -458,6 +468,9 @@ impl<T> Member<T> {
                 Some(ReconcileStep::Probe) => {
                     let index = self.consensus.propose(&Body::Empty);
                     self.sync_probe.proposed(self.consensus.term(), index);
+                }
+                None if self.consensus.can_propose() && self.slow_disks.take_retiming() => {
+                    self.consensus.propose(&Body::Empty);
                 }
                 None => {}
             }

@@ -15,6 +15,12 @@ impl<T> Node<T> {
         self.disk_fault = fault.map(|fault| (fault, self.now));
     }
 
+    /// [`DiskFault::Slow`], while this node's own disk is.
+    pub fn slowness(&self) -> Option<DiskFault> {
+        let is_slow = self.failure_detector.slow_disks.contains(&self.failure_detector.me());
+        is_slow.then_some(DiskFault::Slow)
+    }
+
     /// Issues a checkpoint as the next [`Output::Write`], for a log that has lost earlier writes.
     /// Its sequence number stands for all of them.
     pub fn rewrite_log(&mut self) {

@@ -138,7 +138,7 @@ impl<T> Node<T> {
             term: 0,
             elections: 0,
             applied: 0,
-            disk: self.disk_fault.map(|(fault, _)| fault),
+            disk: self.disk_fault.map(|(fault, _)| fault).or(self.slowness()),
             restart_obstacle: self.restart_obstacle,
             view: None,
             parking: Some(self.parking_status()),

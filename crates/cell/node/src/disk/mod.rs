@@ -340,15 +340,19 @@ impl NodeDisk {
         let hung = (self.waited > limit).then_some(DiskFault::Hung);
         let astray = self.path.leads_elsewhere().then_some(DiskFault::Lost);
         let fault = self.failure.as_ref().map(fault_of).or(astray).or(hung);
-        let now = (fault, self.failure.is_some());
+        let shown = fault.or(node.slowness());
+        let now = (shown, self.failure.is_some());
         if std::mem::replace(&mut self.shown, now) == now {
             return;
         }
         node.set_disk_fault(fault);
-        self.metrics.disk.show_fault(fault);
+        self.metrics.disk.show_fault(shown);
         let (dir, error) =
             (self.dir.path().display(), self.failure.as_ref().map(tracing::field::display));
-        match fault {
+        match shown {
+            Some(fault @ DiskFault::Slow) => {
+                tracing::warn!(%dir, "the node counts as unhealthy, because {fault}")
+            }
             Some(fault @ DiskFault::OldLog) => {
                 tracing::error!(%dir, error, "the node acks nothing, because {fault}")
             }

@@ -1,14 +1,23 @@
 //! Disks that work, but slowly.
 
-use crate::support::{Local, delay_syncs, run};
+use crate::support::{Local, delay_syncs, eventually, run};
 
 #[test]
-#[should_panic(expected = "the permit was granted")]
-fn known_issue_no_permit_is_granted_beside_a_voter_with_a_slow_disk() {
+fn a_voter_with_a_slow_disk_is_named_and_no_permit_is_granted_until_it_is_quick_again() {
     let mesh = Local::with_slowable_disks(3);
     let (slow, seat) = (&mesh.local.nodes()[0], mesh.local.nodes()[1].seat.to_string());
     let permit = |timeout| run(&mut mesh.command(&["order", "permit", &seat, timeout]));
     mesh.healthy();
     delay_syncs(slow, 600);
-    assert_ne!(permit("--timeout=120").code, Some(0), "the permit was granted");
+    // An idle cell learns of it at its next writes.
+    let write = || run(&mut mesh.command(&["order", "cancel-permit"])).ok();
+    eventually("the slow disk is named", || {
+        write();
+        let status = run(&mut mesh.command(&["status", "--json"])).json();
+        (status["nodes"][0]["disk"] == "slow" && status["healthy"] == false).then_some(())
+    });
+    assert_ne!(permit("--timeout=5").code, Some(0), "the permit was granted");
+    delay_syncs(slow, 0);
+    mesh.healthy();
+    permit("--timeout=120").ok();
 }
