@@ -12,13 +12,13 @@ const WAKING: Duration = Duration::from_micros(150);
 const REST_FACTOR: u32 = 3;
 
 /// Times one piece of the calling thread's work.
-pub struct Stopwatch {
+struct Stopwatch {
     began: Instant,
     ran_before: Duration,
 }
 
 impl Stopwatch {
-    pub fn start() -> Self {
+    fn start() -> Self {
         Self { began: Instant::now(), ran_before: time_on_a_core() }
     }
 
@@ -27,7 +27,7 @@ impl Stopwatch {
     }
 
     /// The time that the thread has spent off its core.
-    pub fn held_up(&self) -> Duration {
+    fn held_up(&self) -> Duration {
         self.began.elapsed().saturating_sub(self.ran())
     }
 }
@@ -37,7 +37,7 @@ fn time_on_a_core() -> Duration {
 }
 
 /// No wait counts for more than `most`, so an overloaded machine still gets the work done.
-pub fn rest_after(held_up: Duration, most: Duration) -> Duration {
+fn rest_after(held_up: Duration, most: Duration) -> Duration {
     REST_FACTOR * held_up.saturating_sub(WAKING).min(most)
 }
 

@@ -202,9 +202,7 @@ impl Admission {
             return Vec::new();
         };
         let account_for = |hello: &[u8]| self.quotas.rates.account_for_hello(hello, now);
-        let programs_are_running = || self.quotas.rates.has_running_programs(now);
-        let shed =
-            self.hellos.start_handshakes(handshake_pool, programs_are_running, account_for, now);
+        let shed = self.hellos.start_handshakes(handshake_pool, account_for, now);
         if !shed.is_empty() {
             self.metrics.shed_hellos.inc_by(shed.len() as u64);
         }

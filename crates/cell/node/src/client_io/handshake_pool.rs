@@ -7,7 +7,7 @@
 use super::IoMessage;
 use super::launch_pace::LaunchPace;
 use super::machine_rates::RateAccount;
-use crate::giving_way::Stopwatch;
+use crate::giving_way::giving_way;
 use crate::input::ReturnAddress;
 use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;
@@ -34,9 +34,7 @@ pub enum HandshakeLane {
 pub struct Hello {
     pub body: Vec<u8>,
     pub from: ReturnAddress,
-    pub arrived: Instant,
     pub account: RateAccount,
-    pub programs_are_running: bool,
     pub io_thread: Arc<Mailbox<IoMessage>>,
 }
 
@@ -114,10 +112,6 @@ impl HandshakePool {
         lock(&self.pool_state.pace).voters_up = voters.max(1) as u32;
     }
 
-    pub fn note_serving(&self, serves: bool) {
-        lock(&self.pool_state.pace).sees_requests = serves;
-    }
-
     pub fn submit(&self, lane: HandshakeLane, hello: Hello) {
         self.lanes[lane as usize].send(hello).expect("the threads run as long as the process");
     }
@@ -126,42 +120,39 @@ impl HandshakePool {
 impl PoolState {
     fn serve(&self, lane: HandshakeLane, hellos: impl Iterator<Item = Hello>) {
         yield_to_writes();
-        for Hello { body, from, arrived, account, programs_are_running, io_thread } in hellos {
-            let stopwatch = Stopwatch::start();
-            let answered = contain(|| {
-                let may_pay = account == RateAccount::Boots || is_truly_dated(&body);
-                may_pay.then(|| self.responder.wait().answer(&body).ok())?
-            });
-            let (welcome, caller) = answered.flatten().unzip();
-            self.metrics.count_hello(caller.as_ref().map(Result::is_ok));
-            self.metrics.slow_hellos.inc_by((lane == HandshakeLane::Slow).into());
-            let caller = caller.and_then(Result::ok);
-            let creation = caller.and_then(|it| self.responder.wait().creation(&body, it));
-            let new_launch = caller.filter(|it| self.is_new(it.sender.owner));
-            io_thread.post(IoMessage::HandshakeDone(HandshakeDone {
-                to: from,
-                welcome,
-                creation: creation.map(Box::new),
-                lane,
-                launched_on: new_launch.map(|caller| caller.machine),
-                account,
-            }));
-            let now = Instant::now();
-            let rest = match (new_launch, lane) {
-                (Some(_), _) => {
-                    lock(&self.pace).rest_after_a_launch(programs_are_running, now - arrived, now)
-                }
-                (None, HandshakeLane::Slow) => PAUSE_AFTER_WASTE,
-                (None, HandshakeLane::Fast) => Duration::ZERO,
+        for hello in hellos {
+            let rest = match (giving_way(|| self.answer(lane, hello)), lane) {
+                (true, _) => lock(&self.pace).rest_after_a_launch(Instant::now()),
+                (false, HandshakeLane::Slow) => PAUSE_AFTER_WASTE,
+                (false, HandshakeLane::Fast) => Duration::ZERO,
             };
             std::thread::sleep(rest);
-            // However nice, a thread keeps its core for milliseconds while another waits for it.
-            std::thread::yield_now();
-            if new_launch.is_some() {
-                let held_up = stopwatch.held_up().saturating_sub(rest);
-                lock(&self.pace).give_way(held_up, now - arrived, Instant::now());
-            }
         }
+    }
+
+    /// Returns whether the launch is attested and new.
+    fn answer(&self, lane: HandshakeLane, Hello { body, from, account, io_thread }: Hello) -> bool {
+        let answered = contain(|| {
+            let may_pay = account == RateAccount::Boots || is_truly_dated(&body);
+            may_pay.then(|| self.responder.wait().answer(&body).ok())?
+        });
+        let (welcome, caller) = answered.flatten().unzip();
+        self.metrics.count_hello(caller.as_ref().map(Result::is_ok));
+        self.metrics.slow_hellos.inc_by((lane == HandshakeLane::Slow).into());
+        let caller = caller.and_then(Result::ok);
+        let creation = caller.and_then(|it| self.responder.wait().creation(&body, it));
+        let new_launch = caller.filter(|it| self.is_new(it.sender.owner));
+        io_thread.post(IoMessage::HandshakeDone(HandshakeDone {
+            to: from,
+            welcome,
+            creation: creation.map(Box::new),
+            lane,
+            launched_on: new_launch.map(|caller| caller.machine),
+            account,
+        }));
+        // However nice, a thread keeps its core for milliseconds while another waits for it.
+        std::thread::yield_now();
+        new_launch.is_some()
     }
 
     fn is_new(&self, launch: OwnerId) -> bool {

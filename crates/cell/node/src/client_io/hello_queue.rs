@@ -88,7 +88,6 @@ impl HelloQueue {
     pub fn start_handshakes(
         &mut self,
         pool: &HandshakePool,
-        programs_are_running: impl Fn() -> bool,
         account_for: impl Fn(&[u8]) -> Option<RateAccount>,
         now: Instant,
     ) -> Vec<ReturnAddress> {
@@ -108,14 +107,7 @@ impl HelloQueue {
                         self.credit[link] -= u8::from(lane == HandshakeLane::Fast);
                         pool.submit(
                             lane,
-                            Hello {
-                                body,
-                                from,
-                                arrived,
-                                account,
-                                programs_are_running: programs_are_running(),
-                                io_thread: self.io_thread.clone(),
-                            },
+                            Hello { body, from, account, io_thread: self.io_thread.clone() },
                         );
                     } else {
                         shed.push(from);

@@ -25,11 +25,6 @@ const BURST: Duration = LOG_PRICE.saturating_mul(1024);
 const KEPT_FOR_REQUESTS: Duration = LOG_PRICE.saturating_mul(512);
 /// A machine is left alone once no other has been served for this long.
 const ALONE_AFTER: Duration = Duration::from_secs(1);
-/// Programs count as running for this long after one was served. Relays send most nodes a request
-/// only about once a second, but a full share of the hellos.
-const RUNNING_FOR: Duration = Duration::from_millis(2500);
-/// Until they have been served for this long, programs may be the first of a fleet that is booting.
-const RUNNING_AFTER: Duration = Duration::from_millis(900);
 
 /// How often an I/O thread that serves owners says so. Their writes must not queue for a lock.
 const NOTICE_PERIOD: Duration = Duration::from_millis(50);
@@ -71,7 +66,7 @@ pub struct MachineRates {
 impl MachineRates {
     pub fn new(now: Instant) -> Self {
         let (debts, served) = Default::default();
-        let accounts = Accounts { debts, pruned: now, served, serving_since: now };
+        let accounts = Accounts { debts, pruned: now, served };
         Self { accounts: Arc::new(accounts.into()), reported: [None; 2] }
     }
 
@@ -81,12 +76,6 @@ impl MachineRates {
             self.reported = [Some((machine, now)), recent[0]];
             lock(&self.accounts).note_served(machine, now);
         }
-    }
-
-    /// Whether owners are being served, and did not only just start.
-    pub fn has_running_programs(&self, now: Instant) -> bool {
-        let accounts = lock(&self.accounts);
-        accounts.lately_served(now).is_some_and(|at| accounts.serving_since + RUNNING_AFTER <= at)
     }
 
     pub fn allows_request(&self, machine: MachineTag, account: RateAccount, now: Instant) -> bool {
@@ -120,23 +109,14 @@ struct Accounts {
     pruned: Instant,
     /// The last two machines whose owners were served, and when. The latest is first.
     served: [Option<(MachineTag, Instant)>; 2],
-    /// Since then, owners have been served without a long gap.
-    serving_since: Instant,
 }
 
 impl Accounts {
     fn note_served(&mut self, machine: MachineTag, now: Instant) {
-        if self.lately_served(now).is_none() {
-            self.serving_since = now;
-        }
         if self.served[0].is_some_and(|(latest, _)| latest != machine) {
             self.served[1] = self.served[0];
         }
         self.served[0] = Some((machine, now));
-    }
-
-    fn lately_served(&self, now: Instant) -> Option<Instant> {
-        self.served[0].map(|(_, at)| at).filter(|&at| now < at + RUNNING_FOR)
     }
 
     fn charge(&mut self, machine: MachineTag, account: RateAccount, price: Duration, now: Instant) {
@@ -150,30 +130,5 @@ impl Accounts {
             // Refused writes are charged late and so all at once. They must not cost minutes.
             debt.charge(price.min((2 * BURST).saturating_sub(debt.owed(now))), now);
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use tallyguard_protocol::ids::PublicKey;
-
-    fn finds_programs_running(served_at_ms: &[u64], now_ms: u64) -> bool {
-        let (start, machine) = (Instant::now(), MachineTag::new(PublicKey([1; 32])));
-        let (mut rates, at) = (MachineRates::new(start), |ms| start + Duration::from_millis(ms));
-        served_at_ms.iter().for_each(|&ms| rates.note_served(machine, at(ms)));
-        rates.has_running_programs(at(now_ms))
-    }
-
-    #[test]
-    fn a_node_that_relays_only_time_once_a_second_knows_that_programs_are_running() {
-        assert!((3040..5000).all(|now| finds_programs_running(&[0, 1010, 2020, 3030], now)));
-    }
-
-    #[test]
-    fn programs_that_have_stopped_or_only_just_started_are_not_running() {
-        assert!(!finds_programs_running(&[0], 1500));
-        assert!(!finds_programs_running(&[0, 1010], 4000));
-        assert!(!finds_programs_running(&[0, 1010, 4000, 4500], 4500));
     }
 }

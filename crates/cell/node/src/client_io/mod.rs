@@ -211,7 +211,6 @@ impl IoThreads {
     }
 
     pub fn announce(&mut self, hint: RoutingHint) {
-        self.handshake_pool.note_serving(hint.serves);
         self.tell_all(|| IoMessage::RoutingHint(hint));
     }
 

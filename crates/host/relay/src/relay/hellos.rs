@@ -1,8 +1,7 @@
 //! Keeps a boot storm waiting on the hosts, where it costs the mesh nothing.
 //!
 //! Only an agent knows which launches still wait. So it holds their hellos in order, and has only a
-//! few with the cell at a time: more while welcomes come promptly, and once they do not, one for
-//! each dozen that wait.
+//! few with the cell at a time: more while welcomes come promptly, and fewer once they do not.
 
 use super::table::PendingRequest;
 use super::{Relay, RelayKind, RelayLinks};
@@ -11,9 +10,6 @@ use tallyguard_protocol::ids::Route;
 
 const FIRST_WINDOW: usize = 2;
 const WIDEST_WINDOW: usize = 16;
-/// Nodes that pace a storm still answer within a second. With a place in the window for this many
-/// launches, their queues show them a storm that is too large to be paced.
-const LAUNCHES_PER_PLACE: usize = 12;
 /// A welcome that takes longer has waited in a queue.
 const PROMPT: Duration = Duration::from_millis(100);
 const PAUSE_AFTER_BUSY: Duration = Duration::from_millis(50);
@@ -63,13 +59,11 @@ impl HelloWindow {
         }
     }
 
-    fn size(&mut self, waiting: usize, now: Instant) -> usize {
+    fn size(&mut self, now: Instant) -> usize {
         if self.updated + REMEMBERED_FOR <= now {
             *self = Self::new(now);
         }
-        let backlog = if self.took < PROMPT { 0 } else { waiting };
-        let least = WIDEST_WINDOW.min(backlog / LAUNCHES_PER_PLACE);
-        if now < self.paused_until { 0 } else { self.size.max(least) }
+        if now < self.paused_until { 0 } else { self.size }
     }
 
     /// Whether a launch that has waited this long would give up before it had booted.
@@ -93,7 +87,7 @@ impl Relay {
         // One that is overdue may be damaged, and would then hold its place for seconds.
         let sent = hellos.extract_if(.., |&mut slot| table.get(slot).latest.is_some());
         let sent = sent.filter(|&slot| table.get(slot).timeouts == 0).count();
-        let room = window.size(sent + hellos.len(), now).saturating_sub(sent);
+        let room = window.size(now).saturating_sub(sent);
         let too_late =
             hellos.partition_point(|&slot| window.is_too_late(now - table.get(slot).arrived));
         hellos[..too_late].reverse();

@@ -79,17 +79,6 @@ fn an_agent_sends_more_hellos_at_once_while_welcomes_are_prompt() {
 }
 
 #[test]
-fn an_agent_with_a_long_backlog_keeps_more_hellos_waiting_at_the_cell() {
-    for (launches, window) in [(20, 1), (100, 8)] {
-        let mut rig = agent();
-        (0..launches).for_each(|program| hello(&mut rig, program));
-        rig.wait(300);
-        (0..2).for_each(|_| respond_to_one(&mut rig, Welcome));
-        assert_eq!(rig.held().iter().sum::<usize>(), window);
-    }
-}
-
-#[test]
 fn a_host_that_waits_for_slow_welcomes_keeps_its_gateway_and_hardly_probes() {
     for writes in [false, true] {
         let mut rig = agent();
