@@ -14,11 +14,13 @@ pub(super) struct Backoff {
     paused: u32,
     /// Ticks in which an answer should come.
     patience: u32,
+    /// An answer has come since the last tick, so the next ends no whole tick of silence.
+    is_mid_tick: bool,
 }
 
 impl Default for Backoff {
     fn default() -> Self {
-        Self { waited: 0, paused: 0, patience: MOST_PATIENCE }
+        Self { waited: 0, paused: 0, patience: MOST_PATIENCE, is_mid_tick: false }
     }
 }
 
@@ -27,12 +29,21 @@ impl Backoff {
     /// slow one gets longer.
     pub fn answered(&mut self, is_latest_request: bool) {
         let took = self.paused + if is_latest_request { 0 } else { self.waited };
-        *self = Self { patience: (2 * took + 1).min(MOST_PATIENCE), ..Self::default() };
+        let patience = (2 * took + 1).min(MOST_PATIENCE);
+        *self = Self { patience, is_mid_tick: true, ..Self::default() };
+    }
+
+    /// A tick at which no answer is owed.
+    pub fn rest(&mut self) {
+        self.is_mid_tick = false;
     }
 
     /// Returns whether a resend is due. That is sooner if the last request was `turned_away`, since
     /// no answer to it can come.
     pub fn tick(&mut self, turned_away: bool, random: u64) -> bool {
+        if std::mem::take(&mut self.is_mid_tick) && !turned_away {
+            return false;
+        }
         let pause = match turned_away {
             true => self.waited / 2,
             false => self.waited / 2 + self.patience,
@@ -62,9 +73,21 @@ mod tests {
         assert_eq!(ticks_until_a_resend(&mut backoff), 4);
         // The resend was answered at once, so the first request had been lost.
         backoff.answered(true);
+        backoff.rest();
         assert_eq!([(); 4].map(|()| ticks_until_a_resend(&mut backoff)), [1, 1, 2, 3]);
         // The first request was answered after all.
         backoff.answered(false);
+        backoff.rest();
         assert_eq!(ticks_until_a_resend(&mut backoff), 4);
+    }
+
+    #[test]
+    fn a_busy_volume_resends_nothing_while_answers_come_in_every_tick() {
+        let mut backoff = Backoff::default();
+        for _ in 0..5 {
+            backoff.answered(true);
+            assert!(!backoff.tick(false, 0));
+        }
+        assert!(backoff.tick(false, 0));
     }
 }

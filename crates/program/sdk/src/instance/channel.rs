@@ -400,7 +400,9 @@ impl MeshChannel {
 
     pub fn tick(&mut self) {
         let is_waiting = self.session.is_none() || self.first_unanswered < self.next_serial;
-        if is_waiting && self.backoff.tick(self.turned_away, self.next_serial) {
+        if !is_waiting {
+            self.backoff.rest();
+        } else if self.backoff.tick(self.turned_away, self.next_serial) {
             self.prompt_resends = 0;
             self.resend_due = true;
         }
