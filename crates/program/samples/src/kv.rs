@@ -1,6 +1,6 @@
 //! A store of text: the volume's own calls, and nothing more.
 
-use crate::serve::PendingAnswer;
+use crate::serve::{KeyedRequest, PendingAnswer};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tallyguard_sdk::limits::MAX_KEY;
@@ -12,6 +12,12 @@ pub enum Request {
     Put { key: String, value: String },
     Get { key: String },
     Delete { key: String },
+}
+
+impl KeyedRequest for Request {
+    fn key(&self) -> Option<String> {
+        if let Self::Get { key } = self { Some(key.clone()) } else { None }
+    }
 }
 
 pub fn answer(volume: &Volume, request: Request) -> PendingAnswer {

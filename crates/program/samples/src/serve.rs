@@ -26,6 +26,14 @@ const BUFFER: usize = 64 << 10;
 /// For the thread that makes the calls. SQLite recurses, as once for each wildcard of a pattern.
 const STACK: usize = 64 << 20;
 
+/// How many requests have their keys read from the disk together.
+const READ_AHEAD: usize = 64;
+
+/// A request that looks a key up. The host sees which blocks are read, so that key must not depend on a secret.
+pub trait KeyedRequest: DeserializeOwned {
+    fn key(&self) -> Option<String>;
+}
+
 /// Those of a successful answer, or why there is none.
 pub type Fields = Result<Value, LimitError>;
 
@@ -72,7 +80,7 @@ impl PendingAnswer {
     }
 }
 
-pub fn main<R: DeserializeOwned>(
+pub fn main<R: KeyedRequest>(
     program: impl FnMut(&Volume, R) -> PendingAnswer + Send + 'static,
 ) -> ExitCode {
     with_volume(|volume| lines(volume, program))
@@ -97,11 +105,19 @@ pub fn greeting(volume: &Volume) -> Value {
     json!({"counter": volume.epoch(), "pid": std::process::id()})
 }
 
-pub fn lines<R: DeserializeOwned>(
+pub fn lines<R: KeyedRequest>(
     volume: Volume,
     mut program: impl FnMut(&Volume, R) -> PendingAnswer + Send + 'static,
 ) -> ExitCode {
-    batches(volume, move |volume, requests| {
+    let mut read_ahead = 0;
+    batches(volume, move |volume, requests: &mut VecDeque<R>| {
+        if read_ahead == 0 {
+            read_ahead = requests.len().min(READ_AHEAD);
+            if read_ahead > 1 {
+                volume.prefetch(requests.iter().take(read_ahead).filter_map(R::key)).wait();
+            }
+        }
+        read_ahead -= 1;
         requests.pop_front().map(|request| program(volume, request)).into_iter().collect()
     })
 }

@@ -4,8 +4,7 @@
 
 use crate::args::ServiceArgs;
 use crate::requests;
-use crate::serve::{self, Fields, PendingAnswer};
-use serde::de::DeserializeOwned;
+use crate::serve::{self, Fields, KeyedRequest, PendingAnswer};
 use std::process::ExitCode;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -19,7 +18,7 @@ use tallyguard_time::{Clock, LimitError, TimeServers};
 const LAST_LINE_PATIENCE: Duration = Duration::from_secs(5);
 
 pub trait SampleService: Send + Sync + 'static {
-    type Request: DeserializeOwned;
+    type Request: KeyedRequest + Send;
 
     fn answer(self: &Arc<Self>, request: Self::Request) -> PendingAnswer;
 }
@@ -75,7 +74,8 @@ pub fn main<S: SampleService>(booted: Result<(S, ServiceLaunch), Error>) -> Exit
         let _ = end.recv().map(|it| serve::write_answer(&mut std::io::stdout(), Err(it.into())));
         drop(printing);
     });
-    let code = match server.serve(move |request| respond(&service, &request)) {
+    let served = volume.clone();
+    let code = match server.serve(move |request| respond(&service, &served, &request)) {
         Ok(()) => {
             // Closing also lets a standby claim before this process has gone.
             serve::close(volume).map_or(ExitCode::SUCCESS, |code| code.exit_code().into())
@@ -92,6 +92,7 @@ pub fn main<S: SampleService>(booted: Result<(S, ServiceLaunch), Error>) -> Exit
 
 fn respond<S: SampleService>(
     service: &Arc<S>,
+    volume: &Volume,
     request: &Request<Bytes>,
 ) -> impl Future<Output = Response<Bytes>> + use<S> {
     let misdirected = match (request.uri().path(), request.method()) {
@@ -103,8 +104,15 @@ fn respond<S: SampleService>(
         None => requests::parse(requests::text_of(request.body())),
         Some(_) => Err(Error::BadRequest("POST each request to /, as one JSON object".into())),
     };
-    let answer = parsed.map_or_else(|why| PendingAnswer::ready(Err(why)), |it| service.answer(it));
-    async move { response(answer.fields.await, misdirected) }
+    // A transaction that had to read the disk would hold up this thread's other callers, and every writer.
+    let fetched = volume.prefetch(parsed.iter().filter_map(S::Request::key));
+    let service = service.clone();
+    async move {
+        fetched.await;
+        let answer =
+            parsed.map_or_else(|why| PendingAnswer::ready(Err(why)), |it| service.answer(it));
+        response(answer.fields.await, misdirected)
+    }
 }
 
 fn response(fields: Fields, misdirected: Option<StatusCode>) -> Response<Bytes> {

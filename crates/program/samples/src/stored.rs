@@ -12,9 +12,17 @@ pub trait Stored: Serialize + DeserializeOwned {
     /// A record is this byte, and then its postcard encoding.
     const VERSION: u8 = 1;
 
+    fn key(name: &str) -> Result<String, Error> {
+        let limit = MAX_KEY - Self::KIND.len() - 1;
+        if name.len() > limit {
+            return Err(Error::TooLarge { what: "name", found: name.len(), limit });
+        }
+        Ok(format!("{}/{name}", Self::KIND))
+    }
+
     fn load(view: &View, name: &str) -> Result<Self, Error> {
         let refuse = |why| Error::BadRequest(format!("the {} {name:?} {why}", Self::KIND));
-        let bytes = view.get(key::<Self>(name)?).ok_or_else(|| refuse("does not exist"))?;
+        let bytes = view.get(Self::key(name)?).ok_or_else(|| refuse("does not exist"))?;
         match postcard::take_from_bytes::<(u8, Self)>(bytes) {
             Ok(((version, record), [])) if version == Self::VERSION => Ok(record),
             _ => Err(refuse("was written by another program or release")),
@@ -23,22 +31,14 @@ pub trait Stored: Serialize + DeserializeOwned {
 
     fn save(&self, tx: &mut Transaction, name: &str) -> Result<(), Error> {
         let bytes = postcard::to_stdvec(&(Self::VERSION, self)).expect("our records encode");
-        tx.put(key::<Self>(name)?, Zeroizing::new(bytes))
+        tx.put(Self::key(name)?, Zeroizing::new(bytes))
     }
 
-    /// Like [`Self::save`], but a name is only ever used once.
+    /// Like [`Self::save`], but it replaces no record.
     fn save_new(&self, tx: &mut Transaction, name: &str) -> Result<(), Error> {
-        if tx.get(key::<Self>(name)?).is_some() {
+        if tx.get(Self::key(name)?).is_some() {
             return Err(Error::BadRequest(format!("the {} name {name:?} is taken", Self::KIND)));
         }
         self.save(tx, name)
     }
-}
-
-fn key<T: Stored>(name: &str) -> Result<String, Error> {
-    let limit = MAX_KEY - T::KIND.len() - 1;
-    if name.len() > limit {
-        return Err(Error::TooLarge { what: "name", found: name.len(), limit });
-    }
-    Ok(format!("{}/{name}", T::KIND))
 }

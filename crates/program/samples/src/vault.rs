@@ -4,7 +4,7 @@
 //! and is released only once the mesh has confirmed that this instance still owns the volume.
 
 use crate::args::{self, VaultArgs};
-use crate::serve::PendingAnswer;
+use crate::serve::{KeyedRequest, PendingAnswer};
 use crate::service::{SampleService, ServiceLaunch};
 use crate::stored::Stored;
 use ed25519_dalek::{Signer, SigningKey};
@@ -28,6 +28,20 @@ pub enum Request {
     Describe { key: String },
     List { from: Option<String> },
     ProveDeleted { key: String, nonce: String },
+}
+
+impl KeyedRequest for Request {
+    fn key(&self) -> Option<String> {
+        match self {
+            Self::Create { key }
+            | Self::Import { key, .. }
+            | Self::Sign { key, .. }
+            | Self::Delete { key }
+            | Self::Describe { key }
+            | Self::ProveDeleted { key, .. } => StoredKey::key(key).ok(),
+            Self::List { .. } => None,
+        }
+    }
 }
 
 /// Without its seed it is the deletion record, which stays for ever and keeps the name taken.

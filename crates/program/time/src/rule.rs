@@ -6,7 +6,7 @@ use crate::servers::QUERY_TIMEOUT;
 use crate::tally::{SpendTally, UNSTAMPED};
 use std::time::Duration;
 use tallyguard_sdk::protocol::Hash;
-use tallyguard_sdk::{Error, Transaction, View, Volume};
+use tallyguard_sdk::{Error, KeyRange, Transaction, View, Volume};
 
 const PREFIX: &str = "tallyguard.time/";
 /// An estimate that is longer than the period by more than this comes from a missing or false time.
@@ -40,7 +40,9 @@ impl TimedRule {
 
     /// Returns whether there are any.
     fn resume(&self, view: &View) -> Result<bool, Error> {
-        for (key, bytes) in view.scan(&self.prefix) {
+        let (mut records, mut has_any) = (view.cursor(KeyRange::prefix(&self.prefix)), false);
+        while let Some((key, bytes)) = records.next()? {
+            has_any = true;
             for stamp in SpendTally::decode(bytes)?.stamps() {
                 match stamp {
                     UNSTAMPED => self.ask_for_stamp(String::from_utf8_lossy(key).into()),
@@ -48,7 +50,7 @@ impl TimedRule {
                 }
             }
         }
-        Ok(view.scan(&self.prefix).next().is_some())
+        Ok(has_any)
     }
 
     pub fn volume(&self) -> &Volume {

@@ -6,7 +6,7 @@ mod account;
 mod turns;
 
 use crate::args::{self, LimiterArgs};
-use crate::serve::PendingAnswer;
+use crate::serve::{KeyedRequest, PendingAnswer};
 use crate::service::{SampleService, ServiceLaunch};
 use crate::stored::Stored;
 use account::{Account, ChargedAccount};
@@ -31,6 +31,17 @@ pub enum Request {
     Enrol { account: String, pin: String, secret: String, attempts: NonZeroU32 },
     Guess { account: String, pin: String },
     Remaining { account: String },
+    Delete { account: String },
+}
+
+impl KeyedRequest for Request {
+    fn key(&self) -> Option<String> {
+        let (Self::Enrol { account, .. }
+        | Self::Guess { account, .. }
+        | Self::Remaining { account }
+        | Self::Delete { account }) = self;
+        Account::key(account).ok()
+    }
 }
 
 pub struct PinLimiter {
@@ -83,6 +94,10 @@ impl SampleService for PinLimiter {
                 let limiter = self.clone();
                 PendingAnswer::in_steps(async move { limiter.guess(&account, &pin).await })
             }
+            Request::Delete { account } => {
+                let limiter = self.clone();
+                PendingAnswer::in_steps(async move { limiter.delete(&account).await })
+            }
             Request::Remaining { account } => {
                 let read = self.volume.read(|view| self.state_of(view, &account));
                 PendingAnswer::after(read, |state| state.map(AccountState::fields))
@@ -99,6 +114,17 @@ impl PinLimiter {
 
     async fn guess(&self, name: &str, pin: &str) -> Result<Value, Error> {
         self.queues.answer(name, hash(pin), |pins| self.charge_and_judge(name, pins)).await
+    }
+
+    /// It takes the account's turn, or the verdict on an earlier guess could save the account again.
+    async fn delete(&self, name: &str) -> Result<Value, Error> {
+        let delete = |tx: &mut Transaction| {
+            self.state_of(tx, name)?;
+            lock(&self.judged).remove(name);
+            self.lockout.iter().try_for_each(|lockout| lockout.clear(tx, name))?;
+            tx.delete(Account::key(name)?).map(|()| json!({"deleted": true}))
+        };
+        self.queues.alone(name, async { Ok(self.volume.transact(delete).await?.value) }).await
     }
 
     async fn charge_and_judge(&self, name: &str, mut pins: Vec<Hash>) -> Vec<Result<Value, Error>> {
@@ -177,8 +203,8 @@ impl PinLimiter {
             let may_grow =
                 may_grow && !self.lockout.as_ref().is_some_and(|it| it.is_unsaved(tx, name));
             pins.truncate(account.remaining.div_ceil(SHARES) as usize);
-            let (charged, mut judged) = (account.charge(pins), lock(&self.judged));
-            judged.remove(name);
+            let charged = account.charge(pins);
+            lock(&self.judged).remove(name);
             is_locked = charged.account.remaining == 0;
             if is_locked || !may_grow {
                 self.save(tx, name, &charged.account)?;
@@ -188,7 +214,8 @@ impl PinLimiter {
                 return Ok(ChargeOutcome::WithoutGuesses(charged));
             }
             // If this write is refused, each of these is judged again at its next guess.
-            std::mem::take(&mut *judged).iter().try_for_each(|(name, it)| it.save(tx, name))?;
+            let judged = std::mem::take(&mut *lock(&self.judged));
+            judged.iter().try_for_each(|(name, it)| it.save(tx, name))?;
             self.save(tx, name, &charged).map(|()| ChargeOutcome::WithGuesses(charged))
         });
         // The account may have been locked while the volume was full, or with no `--lockout`.

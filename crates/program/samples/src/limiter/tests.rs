@@ -1,8 +1,10 @@
 use super::*;
 use pollster::block_on;
+use std::pin::Pin;
+use std::task::{Context, Waker};
 use tallyguard_adversary::net::{TimeRelay, TimeTrick};
 use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
-use tallyguard_sdk::{Code, Options};
+use tallyguard_sdk::{Code, Options, SpillLimits};
 use tallyguard_time::{Clock, TimeServers};
 
 fn account(attempts: u32, remaining: u32) -> Account {
@@ -10,7 +12,8 @@ fn account(attempts: u32, remaining: u32) -> Account {
 }
 
 fn enrolled(mesh: &MemoryMesh, disk: &MemoryDisk, timeout: Duration) -> PinLimiter {
-    let options = Options { timeout, ..Options::default() };
+    // A volume that never spills is full at an exact size.
+    let options = Options { timeout, spills: SpillLimits::NEVER, ..Options::default() };
     let volume = Volume::open(mesh.launch("pins"), disk.clone(), mesh.link(), options);
     let volume = block_on(volume).unwrap();
     volume.transact(|tx| account(3, 3).save(tx, "a")).wait().unwrap();
@@ -173,4 +176,29 @@ fn a_refill_takes_no_more_room_than_the_charge_left() {
             assert_eq!((bytes.len(), read.remaining, rest.len()), (full.len(), remaining, 0));
         }
     }
+}
+
+#[test]
+fn a_deleted_account_is_not_saved_again_by_the_verdict_on_an_earlier_guess() {
+    let (mesh, disk) = (MemoryMesh::new(0), MemoryDisk::default());
+    let limiter = enrolled(&mesh, &disk, Duration::from_secs(60));
+    limiter.volume.transact(|tx| account(9, 9).save(tx, "b")).wait().unwrap();
+    // The deletion comes while the guess waits for the ack of its charge, and another guess behind it.
+    let silent_mesh = mesh.cell();
+    let mut calls: [Pin<Box<dyn Future<Output = _>>>; 3] = [
+        Box::pin(limiter.guess("a", "1234")),
+        Box::pin(limiter.delete("a")),
+        Box::pin(limiter.guess("a", "1234")),
+    ];
+    for call in &mut calls {
+        assert!(call.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+    }
+    drop(silent_mesh);
+    let [guessed, deleted, too_late] = calls.map(block_on);
+    assert_eq!(guessed.unwrap()["verdict"], "right");
+    assert_eq!(deleted, Ok(json!({"deleted": true})));
+    assert_eq!(too_late.unwrap_err().code(), Code::BadRequest);
+    // This charge stores every verdict that is still in memory.
+    block_on(limiter.guess("b", "0")).unwrap();
+    assert_eq!(mesh.open("pins", &disk).unwrap().get("account/a"), Ok(None));
 }

@@ -8,8 +8,8 @@ use tallyguard_sdk::Error;
 use tallyguard_sdk::protocol::Hash;
 use tokio::sync::oneshot;
 
-/// It is sent its answer, or None when it has the turn.
-type WaitingGuess = (Hash, oneshot::Sender<Option<Result<Value, Error>>>);
+/// A guess's PIN, or None for other work. It is sent its answer, or None when it has the turn.
+type WaitingGuess = (Option<Hash>, oneshot::Sender<Option<Result<Value, Error>>>);
 
 /// An account is here while a guess has its turn.
 #[derive(Default)]
@@ -26,11 +26,11 @@ impl AccountQueues {
         judge: impl FnOnce(Vec<Hash>) -> F,
     ) -> Result<Value, Error> {
         let mut pins = vec![pin];
-        if let Some(told) = self.join(account, pin) {
+        if let Some(told) = self.join(account, Some(pin)) {
             if let Some(answer) = told.await.map_err(|_| Error::Closed)? {
                 return answer;
             }
-            pins.extend(lock(&self.0)[account].iter().map(|(pin, _)| *pin));
+            pins.extend(lock(&self.0)[account].iter().map_while(|(pin, _)| *pin));
         }
         let mut answers = judge(pins).await.into_iter();
         let own = answers.next().expect("the first guess is answered");
@@ -38,11 +38,25 @@ impl AccountQueues {
         own
     }
 
-    /// None if the guess has the turn at once.
+    /// Does `work` in a turn that it shares with no guess. The same holds for dropping it.
+    pub async fn alone(
+        &self,
+        account: &str,
+        work: impl Future<Output = Result<Value, Error>>,
+    ) -> Result<Value, Error> {
+        if let Some(told) = self.join(account, None) {
+            told.await.map_err(|_| Error::Closed)?;
+        }
+        let answer = work.await;
+        self.pass_on(account, std::iter::empty());
+        answer
+    }
+
+    /// None if it has the turn at once.
     fn join(
         &self,
         account: &str,
-        pin: Hash,
+        pin: Option<Hash>,
     ) -> Option<oneshot::Receiver<Option<Result<Value, Error>>>> {
         let mut queues = lock(&self.0);
         let Some(waiting) = queues.get_mut(account) else {
