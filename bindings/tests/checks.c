@@ -249,7 +249,7 @@ static void queue(void) {
     CHECK(ended[3].pairs.count == 1 && !strcmp((char *)ended[3].value.data, "b"));
     CHECK(ended[4].counter == ended[0].counter + 1);
     OK(tg_get_usage(volume, &usage, &error));
-    CHECK(usage.keys == 1 && usage.bytes == 2 && usage.max_bytes == 256 << 20);
+    CHECK(usage.keys == 1 && usage.bytes == 2 && usage.max_bytes > 1 << 20);
     tg_queue_free(queue);
     BAD(tg_start_get(queue, "a", 1, NULL, &error));
 }

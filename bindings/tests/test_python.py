@@ -393,7 +393,7 @@ def test_scans_take_a_range_and_come_in_pages(launch: Launch) -> None:
     assert python("list(v.items(end='')), list(v.items(start='y'))") == ([], [(b"z", b"z")])
     assert python.failure(f"v.{page % -1}")["code"] == "bad_request"
     size = sum(6 + n % 7 for n in range(9000)) + 2
-    assert python("tuple(v.usage())") == (9002, size, 256 << 20)
+    assert python("v.usage()[:2], v.usage().max_bytes > v.usage().bytes") == ((9002, size), True)
 
 
 @pytest.mark.parametrize(("keys", "size"), [(1_000_000, 1), (80_000, 900), (1500, 60_000)])

@@ -1,6 +1,6 @@
 """A sealed database for `asyncio`."""
 
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
@@ -17,6 +17,13 @@ if TYPE_CHECKING:
 Result = TypeVar("Result")
 Start = Callable[[], Callable[[], Result]]
 """It makes a call, and gives the function that waits for its result."""
+
+
+_ROWS_AT_ONCE = 2000
+
+
+def _given(result: Result) -> Callable[[], Result]:
+    return lambda: result
 
 
 def _as_a_statement(step: Callable[[], Result]) -> Result:
@@ -120,6 +127,24 @@ class Connection:
         """Runs one statement. Its cursor holds all the rows, so fetching waits for nothing."""
         bound = _bind(sql, [parameters])
         return self._start(lambda: self.blocking._start_execute(sql, bound.result()).wait)
+
+    async def stream(self, sql: str, parameters: "Parameters" = (), /) -> AsyncIterator[Any]:
+        """Gives a query's rows as they are computed, on the worker thread. It begins at the first.
+
+        Any other call on this connection first runs it to its end, and keeps its rows in memory.
+        """
+
+        def begin() -> Callable[[], "sql.Cursor"]:
+            cursor = self.blocking.execute(sql, parameters)
+            if self.blocking.in_transaction:
+                self.blocking.rollback()
+                raise self.blocking.ProgrammingError("a stream cannot begin a transaction")
+            return _given(cursor)
+
+        cursor = await self._start(begin)
+        while rows := await self._start(lambda: _given(cursor.fetchmany(_ROWS_AT_ONCE))):
+            for row in rows:
+                yield row
 
     def executemany(
         self, sql: str, rows: Iterable["Parameters"], /

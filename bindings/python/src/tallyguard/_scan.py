@@ -2,6 +2,7 @@
 
 import ctypes
 import struct
+from collections.abc import Callable, Iterator
 from ctypes import POINTER, c_char, c_char_p, c_size_t, c_void_p
 from typing import Any, NamedTuple
 
@@ -22,6 +23,13 @@ class Page(NamedTuple):
     """In byte order."""
     next: bytes | None
     """The `start` of the next page, or None if this is the last."""
+
+
+def items_of(page_from: Callable[[Data], Page], start: Data) -> Iterator[tuple[bytes, bytes]]:
+    following: Data | None = start
+    while following is not None:
+        page, following = page_from(following)
+        yield from page.items()
 
 
 class Range(ctypes.Structure):

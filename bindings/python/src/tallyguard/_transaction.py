@@ -1,19 +1,24 @@
 """Transactions that read and write."""
 
 import ctypes
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from ctypes import POINTER, c_bool, c_size_t, c_void_p
 from types import CoroutineType
 
 from ._callbacks import Outcome, guarded
-from ._library import DATA, ERROR, HANDLE, Data, RawError, as_bytes, new_bytes, raw_function
+from ._library import DATA, ERROR, HANDLE, Bytes, Data, RawError, as_bytes, new_bytes, raw_function
+from ._scan import PAGE_KEYS, Page, Pairs, Range, items_of, page_arguments
 
 
 class _View(ctypes.Structure):
     _fields_ = (("data", c_void_p), ("length", c_size_t))
 
 
-_get = raw_function("tg_tx_get", HANDLE, *DATA, POINTER(_View), ERROR)
+_get_now = raw_function("tg_tx_get_now", HANDLE, *DATA, POINTER(_View), ERROR)
+_get = raw_function("tg_tx_get", HANDLE, *DATA, POINTER(_View), ERROR, blocks=True)
+_page = raw_function(
+    "tg_tx_scan_page", HANDLE, POINTER(Range), c_size_t, POINTER(Pairs), POINTER(Bytes), ERROR, blocks=True
+)
 _put = raw_function("tg_tx_put", HANDLE, *DATA, *DATA, ERROR)
 _delete = raw_function("tg_tx_delete", HANDLE, *DATA, ERROR)
 
@@ -30,10 +35,37 @@ class Transaction:
 
     def get(self, key: Data) -> bytes | None:
         key, value = as_bytes(key), _View()
-        if _get(self._handle, key, len(key), value, self._error):
+        arguments = self._handle, key, len(key), value, self._error
+        # Only a read of the disk is worth giving up the GIL for.
+        if _get_now(*arguments) and _get(*arguments):
             raise self._error.exception()
         data = value.data
         return None if data is None else new_bytes(data, value.length)
+
+    def scan(self, prefix: Data = b"") -> dict[bytes, bytes]:
+        """The keys that start with `prefix`, in byte order. If they may be many, use `items`."""
+        return dict(self.items(prefix))
+
+    def scan_page(
+        self,
+        prefix: Data = b"",
+        *,
+        start: Data = b"",
+        end: Data | None = None,
+        limit: int = PAGE_KEYS,
+    ) -> Page:
+        """See `tallyguard.Volume.scan_page`."""
+        pairs, following = Pairs(), Bytes()
+        keys = page_arguments(prefix, start, end, limit)
+        if _page(self._handle, *keys, pairs, following, self._error):
+            raise self._error.exception()
+        return Page(pairs.take(), following.take_if_any())
+
+    def items(
+        self, prefix: Data = b"", *, start: Data = b"", end: Data | None = None
+    ) -> Iterator[tuple[bytes, bytes]]:
+        """Goes through the pages of `scan_page`. Each shows the body's writes until it was read."""
+        return items_of(lambda first: self.scan_page(prefix, start=first, end=end), start)
 
     def put(self, key: Data, value: Data) -> None:
         key, value = as_bytes(key), as_bytes(value)

@@ -3,8 +3,8 @@
 from __future__ import annotations
 
 import threading
-from collections.abc import Callable, Iterator
-from ctypes import POINTER, c_char_p, c_size_t, c_uint64, c_void_p
+from collections.abc import Callable, Iterable, Iterator
+from ctypes import POINTER, Structure, c_char_p, c_size_t, c_uint64, c_void_p
 from typing import TYPE_CHECKING, Any, NamedTuple, Self, TypeVar
 
 from ._batch import Batch, Step, steps_of
@@ -25,13 +25,20 @@ from ._library import (
     sized,
 )
 from ._queue import Queue
-from ._scan import PAGE_KEYS, Page, Pairs, Range, page_arguments
+from ._scan import PAGE_KEYS, Page, Pairs, Range, items_of, page_arguments
 from ._transaction import Transaction
 
 if TYPE_CHECKING:
     from .sql import Connection
 
 Result = TypeVar("Result")
+
+
+class _Key(Structure):
+    """A `tg_view`, which keeps its bytes alive."""
+
+    _fields_ = (("data", c_char_p), ("length", c_size_t))
+
 
 _setting = function("tg_setting", c_char_p, POINTER(Bytes))
 _open = function("tg_open", POINTER(HANDLE))
@@ -41,6 +48,7 @@ _delete = function("tg_delete", HANDLE, *DATA, COUNTER)
 _get = function("tg_get", HANDLE, *DATA, POINTER(Bytes))
 _scan = function("tg_scan", HANDLE, *DATA, POINTER(Pairs))
 _page = function("tg_scan_page", HANDLE, POINTER(Range), c_size_t, POINTER(Pairs), POINTER(Bytes))
+_prefetch = function("tg_prefetch", HANDLE, POINTER(_Key), c_size_t)
 _usage = function("tg_get_usage", HANDLE, c_uint64 * 3)
 _batch = function("tg_batch", HANDLE, POINTER(Step), c_size_t, COUNTER, POINTER(c_size_t))
 _attest = function("tg_attest", HANDLE, *DATA, POINTER(Bytes))
@@ -66,17 +74,17 @@ def transact(connection: Connection, body: Callable[[Connection], Result]) -> Re
 
 
 class Usage(NamedTuple):
-    """How full a volume is."""
+    """How full a volume is. Those of a large one are estimates."""
 
     keys: int
     bytes: int
     """The sum of the keys and values."""
     max_bytes: int
-    """A write that would take `bytes` past this fails with the code "too_large"."""
+    """About how far `bytes` can grow, by what the host says of its disk."""
 
 
 class Volume:
-    """A sorted key-value store in the enclave's memory, sealed on its host's disk."""
+    """A sorted key-value store, sealed on its host's disk."""
 
     def __init__(self, handle: c_void_p) -> None:
         """Use `Volume.open`."""
@@ -151,10 +159,12 @@ class Volume:
         self, prefix: Data = b"", *, start: Data = b"", end: Data | None = None
     ) -> Iterator[tuple[bytes, bytes]]:
         """Goes through the pages of `scan_page`. Writes can come between two of them."""
-        following: Data | None = start
-        while following is not None:
-            page, following = self.scan_page(prefix, start=following, end=end)
-            yield from page.items()
+        return items_of(lambda first: self.scan_page(prefix, start=first, end=end), start)
+
+    def prefetch(self, keys: Iterable[Data]) -> None:
+        """Reads the blocks of `keys` into the cache, so that a transaction on them waits for no disk."""
+        lent = [_Key(*sized(key)) for key in keys]
+        _prefetch(self._handle, (_Key * len(lent))(*lent), len(lent))
 
     def usage(self) -> Usage:
         """How full the volume is."""

@@ -5,14 +5,15 @@ refuses a write, the method itself raises. So a success vouches for every write 
 returned, even if nobody awaits that one, or its task is cancelled.
 
 Calls that wait together share a sync and a round trip, and none makes the event loop wait for the
-disk or the mesh.
+disk or the mesh. The exception is a large volume's transaction, or a batch with conditions, since it
+reads its keys at once. Await `prefetch` for those keys first.
 """
 
 import asyncio
 import os
 import struct
 import threading
-from collections.abc import AsyncIterator, Callable, Coroutine
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
 from concurrent.futures import Future
 from ctypes import c_void_p
 from typing import Any, NoReturn, Self, TypeVar
@@ -157,7 +158,7 @@ _shared: WeakKeyDictionary[_volume.Volume, _Shared] = WeakKeyDictionary()
 
 
 class Volume:
-    """A sorted key-value store in the enclave's memory, sealed on its host's disk."""
+    """A sorted key-value store, sealed on its host's disk."""
 
     def __init__(self, volume: _volume.Volume) -> None:
         """Gives an open volume to `asyncio`. Threads may go on using it too."""
@@ -225,6 +226,10 @@ class Volume:
             page, following = await self.scan_page(prefix, start=following, end=end)
             for item in page.items():
                 yield item
+
+    async def prefetch(self, keys: Iterable[Data]) -> None:
+        """See `tallyguard.Volume.prefetch`."""
+        await asyncio.to_thread(self.blocking.prefetch, list(keys))
 
     def usage(self) -> Waiting[Usage]:
         """How full the volume is."""

@@ -58,7 +58,8 @@
 #define TG_SQL_BLOB 4
 
 /**
- * How a call ended. From TG_MISSING on, the boot was refused: stop, and tell a person.
+ * How a call ended. From TG_MISSING on, the boot was refused: stop, and tell a person. TG_CORRUPT can also come from
+ * a read of a damaged block, and is then not `fatal`.
  */
 typedef enum tg_code {
   TG_OK = 0,
@@ -161,7 +162,7 @@ typedef struct tg_queue tg_queue;
 /**
  * A connection to a sealed SQLite database, or the `tx` of a closure on one. Any thread may use it.
  *
- * Each call runs its statements to their end. On a connection it returns once the mesh has vouched
+ * A call on a connection returns once the mesh has vouched
  * for its result or its error, and has acked any commit. On a `tx` it waits for nothing.
  */
 typedef struct tg_sql tg_sql;
@@ -170,6 +171,11 @@ typedef struct tg_sql tg_sql;
  * One call of the program's function. Its result is NULL unless tg_sql_return gives another.
  */
 typedef struct tg_sql_call tg_sql_call;
+
+/**
+ * The rows of a query that have not been fetched. Give it to tg_sql_cursor_free.
+ */
+typedef struct tg_sql_cursor tg_sql_cursor;
 
 /**
  * A state that is durable on the host's disk. Advance to it, or give it to tg_synced_free.
@@ -182,7 +188,7 @@ typedef struct tg_synced tg_synced;
 typedef struct tg_tx tg_tx;
 
 /**
- * A sorted key-value store in the enclave's memory, sealed on its host's disk.
+ * A sorted key-value store, sealed on its host's disk.
  */
 typedef struct tg_volume tg_volume;
 
@@ -381,7 +387,7 @@ typedef struct tg_sql_value {
 } tg_sql_value;
 
 /**
- * A copy of all that a statement gave. It is empty after a failure. Give it to tg_sql_rows_free.
+ * A copy of what a statement gave. It is empty after a failure. Give it to tg_sql_rows_free.
  */
 typedef struct tg_sql_rows {
   /**
@@ -488,7 +494,7 @@ typedef struct tg_time_bounds {
 } tg_time_bounds;
 
 /**
- * Bytes that a transaction lends. They stay valid until its body returns, and no zero follows them.
+ * Bytes that are lent, with no zero after them. Those from a transaction stay valid until its body returns.
  */
 typedef struct tg_view {
   /**
@@ -499,7 +505,7 @@ typedef struct tg_view {
 } tg_view;
 
 /**
- * How full a volume is.
+ * How full a volume is. Those of a large one are estimates.
  */
 typedef struct tg_usage {
   uint64_t keys;
@@ -508,7 +514,7 @@ typedef struct tg_usage {
    */
   uint64_t bytes;
   /**
-   * A write that would take `bytes` past this is TG_TOO_LARGE.
+   * About how far `bytes` can grow, by what the host says of its disk.
    */
   uint64_t max_bytes;
 } tg_usage;
@@ -1287,6 +1293,33 @@ enum tg_code tg_sql_end(struct tg_sql *tx,
                         struct tg_error *error);
 
 /**
+ * Like tg_sql_execute, for a query whose rows may be many. It runs on as they are fetched.
+ *
+ * Any other call on the connection first runs the query to its end, and keeps its rows in memory. To avoid that,
+ * make such calls on a second connection.
+ */
+TG_MUST_USE
+enum tg_code tg_sql_query(struct tg_sql *db,
+                          const char *sql,
+                          const struct tg_sql_value *values,
+                          size_t count,
+                          struct tg_sql_cursor **cursor,
+                          struct tg_error *error);
+
+/**
+ * Gives the next rows, which are about 1 MiB. Their `count` is 0 after the last. Once it has failed, it always does.
+ */
+TG_MUST_USE
+enum tg_code tg_sql_fetch(struct tg_sql_cursor *cursor,
+                          struct tg_sql_rows *rows,
+                          struct tg_error *error);
+
+/**
+ * Ends the query, and uses the handle up. It does nothing to NULL.
+ */
+void tg_sql_cursor_free(struct tg_sql_cursor *cursor);
+
+/**
  * Copies a function's result. If the value is not valid, the statement fails too.
  */
 enum tg_code tg_sql_return(struct tg_sql_call *call,
@@ -1450,7 +1483,8 @@ enum tg_code tg_transact(struct tg_volume *volume,
 enum tg_code tg_tx_fail(struct tg_tx *tx, const char *message, struct tg_error *error);
 
 /**
- * Reads a value, as the transaction's own writes have left it.
+ * Reads a value, as the transaction's own writes have left it. In a large volume it may wait for the disk. If that
+ * read fails, so does the transaction, whatever its body returns.
  */
 TG_MUST_USE
 enum tg_code tg_tx_get(struct tg_tx *tx,
@@ -1458,6 +1492,39 @@ enum tg_code tg_tx_get(struct tg_tx *tx,
                        size_t key_length,
                        struct tg_view *value,
                        struct tg_error *error);
+
+/**
+ * Like tg_tx_get, for a runtime that lets its other threads run during a wait, such as Python. If the value is not
+ * in memory it is TG_UNAVAILABLE, and the transaction goes on.
+ */
+TG_MUST_USE
+enum tg_code tg_tx_get_now(struct tg_tx *tx,
+                           const void *key,
+                           size_t key_length,
+                           struct tg_view *value,
+                           struct tg_error *error);
+
+/**
+ * Like tg_scan_page, as the transaction's own writes have left the keys. The pairs are copies, so the body can write
+ * while it goes through them.
+ */
+TG_MUST_USE
+enum tg_code tg_tx_scan_page(struct tg_tx *tx,
+                             const struct tg_range *range,
+                             size_t limit,
+                             struct tg_pairs *pairs,
+                             struct tg_bytes *next,
+                             struct tg_error *error);
+
+/**
+ * Reads the blocks of these keys into the cache, so that a transaction on them waits for no disk, and holds up no
+ * other writer. It asks the mesh nothing. A block that cannot be read is left for the call that needs it to report.
+ */
+TG_MUST_USE
+enum tg_code tg_prefetch(struct tg_volume *volume,
+                         const struct tg_view *keys,
+                         size_t count,
+                         struct tg_error *error);
 
 /**
  * Stores a value, if the body then returns true.

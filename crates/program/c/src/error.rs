@@ -8,7 +8,8 @@ use tallyguard_sqlite::{SqlError, SqlErrorKind};
 
 const SQLITE_INTERRUPT: c_int = 9;
 
-/// How a call ended. From TG_MISSING on, the boot was refused: stop, and tell a person.
+/// How a call ended. From TG_MISSING on, the boot was refused: stop, and tell a person. TG_CORRUPT can also come from
+/// a read of a damaged block, and is then not `fatal`.
 #[repr(C)]
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum tg_code {

@@ -1,8 +1,9 @@
 //! Transactions that read and write, with a body in C.
 
-use crate::error::{report, tg_code, tg_error};
+use crate::error::{CallFailure, report, tg_code, tg_error};
 use crate::handles;
-use crate::memory::{bad_argument, bytes, give, null, place, text};
+use crate::memory::{bad_argument, bytes, give, null, place, slice, text, tg_bytes};
+use crate::scan::{next_start, read_range, tg_pairs, tg_range};
 use crate::unwinding::call_body;
 use crate::volume::tg_volume;
 use std::cell::Cell;
@@ -13,7 +14,7 @@ use tallyguard_sdk::{Committed, Error, Pending, UnlockedTransaction, Volume};
 /// The volume as one transaction sees it. It is valid during one call of a tg_body, on that thread.
 pub struct tg_tx;
 
-/// Bytes that a transaction lends. They stay valid until its body returns, and no zero follows them.
+/// Bytes that are lent, with no zero after them. Those from a transaction stay valid until its body returns.
 #[repr(C)]
 pub struct tg_view {
     /// NULL if there is no value.
@@ -102,7 +103,8 @@ pub unsafe extern "C" fn tg_tx_fail(
     }
 }
 
-/// Reads a value, as the transaction's own writes have left it.
+/// Reads a value, as the transaction's own writes have left it. In a large volume it may wait for the disk. If that
+/// read fails, so does the transaction, whatever its body returns.
 #[must_use]
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn tg_tx_get(
@@ -112,13 +114,85 @@ pub unsafe extern "C" fn tg_tx_get(
     value: *mut tg_view,
     error: *mut tg_error,
 ) -> tg_code {
+    unsafe { report(error, || Ok(get(tx, key, key_length, value)?)) }
+}
+
+unsafe fn get(
+    tx: *mut tg_tx,
+    key: *const c_void,
+    key_length: usize,
+    value: *mut tg_view,
+) -> Result<(), Error> {
+    let (tx, key) = unsafe { (running(tx)?, bytes("key", key, key_length)?) };
+    let value = unsafe { place("value", value, tg_view { data: std::ptr::null(), length: 0 }) }?;
+    if let Some(found) = tx.get(key)? {
+        *value = tg_view { data: found.as_ptr(), length: found.len() };
+    }
+    Ok(())
+}
+
+/// Like tg_tx_get, for a runtime that lets its other threads run during a wait, such as Python. If the value is not
+/// in memory it is TG_UNAVAILABLE, and the transaction goes on.
+#[must_use]
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tg_tx_get_now(
+    tx: *mut tg_tx,
+    key: *const c_void,
+    key_length: usize,
+    value: *mut tg_view,
+    error: *mut tg_error,
+) -> tg_code {
+    unsafe {
+        report(error, || match running(tx)?.would_wait_for(bytes("key", key, key_length)?) {
+            true => Err(CallFailure::Harmless(
+                tg_code::TG_UNAVAILABLE,
+                "unavailable",
+                "the value is on the disk".into(),
+            )),
+            false => Ok(get(tx, key, key_length, value)?),
+        })
+    }
+}
+
+/// Like tg_scan_page, as the transaction's own writes have left the keys. The pairs are copies, so the body can write
+/// while it goes through them.
+#[must_use]
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tg_tx_scan_page(
+    tx: *mut tg_tx,
+    range: *const tg_range,
+    limit: usize,
+    pairs: *mut tg_pairs,
+    next: *mut tg_bytes,
+    error: *mut tg_error,
+) -> tg_code {
     unsafe {
         report(error, || {
-            let (tx, key) = (running(tx)?, bytes("key", key, key_length)?);
-            let value = place("value", value, tg_view { data: std::ptr::null(), length: 0 })?;
-            if let Some(found) = tx.get(key)? {
-                *value = tg_view { data: found.as_ptr(), length: found.len() };
-            }
+            let pairs = place("pairs", pairs, tg_pairs::NONE)?;
+            let next = place("next", next, tg_bytes::NONE)?;
+            let page = running(tx)?.scan_page(read_range(range)?, limit)?;
+            (*pairs, *next) = (tg_pairs::copy_of(&page), next_start(&page));
+            Ok(())
+        })
+    }
+}
+
+/// Reads the blocks of these keys into the cache, so that a transaction on them waits for no disk, and holds up no
+/// other writer. It asks the mesh nothing. A block that cannot be read is left for the call that needs it to report.
+#[must_use]
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tg_prefetch(
+    volume: *mut tg_volume,
+    keys: *const tg_view,
+    count: usize,
+    error: *mut tg_error,
+) -> tg_code {
+    unsafe {
+        report(error, || {
+            let keys = slice("keys", keys, count)?
+                .iter()
+                .map(|key| bytes("key", key.data.cast(), key.length));
+            handles::get(volume)?.volume.prefetch(keys.collect::<Result<Vec<_>, _>>()?);
             Ok(())
         })
     }

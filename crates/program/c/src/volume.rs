@@ -10,9 +10,9 @@ use std::ptr::null_mut;
 use std::sync::Arc;
 use tallyguard_sdk::Error;
 use tallyguard_sdk::blocking::Volume;
-use tallyguard_sdk::limits::MAX_LIVE;
+use tallyguard_sdk::limits::VolumeUsage;
 
-/// A sorted key-value store in the enclave's memory, sealed on its host's disk.
+/// A sorted key-value store, sealed on its host's disk.
 pub struct tg_volume {
     pub(crate) volume: Volume,
 }
@@ -119,14 +119,21 @@ pub unsafe extern "C" fn tg_get(
     }
 }
 
-/// How full a volume is.
+/// How full a volume is. Those of a large one are estimates.
 #[repr(C)]
 pub struct tg_usage {
     pub keys: u64,
     /// The sum of the keys and values.
     pub bytes: u64,
-    /// A write that would take `bytes` past this is TG_TOO_LARGE.
+    /// About how far `bytes` can grow, by what the host says of its disk.
     pub max_bytes: u64,
+}
+
+impl tg_usage {
+    pub(crate) fn of(found: VolumeUsage, room: usize) -> Self {
+        let (keys, bytes) = (found.keys as u64, found.bytes as u64);
+        Self { keys, bytes, max_bytes: bytes.saturating_add(room as u64) }
+    }
 }
 
 /// Tells how full the volume is, once the mesh has confirmed this instance.
@@ -139,10 +146,9 @@ pub unsafe extern "C" fn tg_get_usage(
 ) -> tg_code {
     unsafe {
         report(error, || {
-            let empty = tg_usage { keys: 0, bytes: 0, max_bytes: MAX_LIVE as u64 };
-            let usage = place("usage", usage, empty)?;
-            let found = handles::get(volume)?.volume.usage()?;
-            (usage.keys, usage.bytes) = (found.keys as u64, found.bytes as u64);
+            let usage = place("usage", usage, tg_usage { keys: 0, bytes: 0, max_bytes: 0 })?;
+            let volume = &handles::get(volume)?.volume;
+            *usage = tg_usage::of(volume.usage()?, volume.room_on_disk()?);
             Ok(())
         })
     }

@@ -70,7 +70,7 @@ impl MadeCall {
             Self::Statement(made, cursor, sql) => {
                 let output =
                     released(py, || made.wait()).map_err(|error| driver_error(py, error))?;
-                cursor.get().show(py, &sql, output, true)?;
+                cursor.get().show(py, &sql, (output, None), true)?;
                 Ok(cursor.into_any())
             }
         }

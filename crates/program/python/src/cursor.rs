@@ -1,8 +1,8 @@
-//! DB-API's cursor. It reads a result that is already whole, so fetching waits for nothing.
+//! DB-API's cursor. A large result is computed a batch at a time, as its rows are fetched.
 
-use crate::errors::misuse;
+use crate::errors::{driver_error, misuse};
 use crate::handle::{PyConnection, lock};
-use crate::interpreter::call;
+use crate::interpreter::{call, released};
 use crate::modules::imports;
 use crate::parameters::Binder;
 use crate::rows::{ResultRows, description};
@@ -10,9 +10,10 @@ use pyo3::exceptions::PyException;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
 use pyo3::{PyTraverseError, PyVisit};
+use std::collections::VecDeque;
 use std::mem::{replace, take};
 use std::sync::{Arc, Mutex};
-use tallyguard_sqlite::{Column, Output, Outside, StatementKind, Values};
+use tallyguard_sqlite::{Column, MoreRows, Output, Outside, StatementKind, Streamed, Values};
 
 /// Runs statements, and gives the rows of the last one.
 #[pyclass(name = "Cursor", module = "tallyguard.sql", frozen, subclass, weakref)]
@@ -35,9 +36,12 @@ struct CursorState {
 struct LastResult {
     columns: Option<Arc<[Column]>>,
     description: Option<Py<PyAny>>,
-    /// None once all have been fetched.
-    rows: Option<Arc<ResultRows>>,
+    /// Those with rows left. There are several only if threads fetch at once.
+    batches: VecDeque<Arc<ResultRows>>,
+    /// Of the first batch.
     fetched: usize,
+    /// With the first batch's converters.
+    more: Option<Arc<(MoreRows, ResultRows)>>,
     changes: Option<u64>,
 }
 
@@ -55,7 +59,7 @@ impl PyCursor {
 
     fn __init__(&self, _connection: &Bound<'_, PyConnection>) {}
 
-    /// Runs one statement to its end.
+    /// Runs one statement.
     #[pyo3(signature = (sql, parameters = None, /))]
     pub fn execute<'py>(
         this: Bound<'py, Self>,
@@ -81,9 +85,9 @@ impl PyCursor {
             cursor.start(py)?;
             return Err(misuse(py, "executemany() can only execute DML statements."));
         }
-        let mut output = cursor.run(py, sql, binder.add_rows(rows).map(|()| binder.rows))?;
+        let (mut output, _) = cursor.run(py, sql, binder.add_rows(rows).map(|()| binder.rows))?;
         output.values = Values::default();
-        cursor.show(py, sql, output, false).map(|()| this)
+        cursor.show(py, sql, (output, None), false).map(|()| this)
     }
 
     /// Commits an open transaction, as `sqlite3` does, and then runs the statements of a script.
@@ -127,7 +131,7 @@ impl PyCursor {
         self.connection.get().check(py)?;
         let _rows = self.change(|state| {
             state.is_closed = true;
-            state.last.rows.take()
+            (take(&mut state.last.batches), state.last.more.take())
         });
         Ok(())
     }
@@ -205,13 +209,23 @@ impl PyCursor {
     }
 
     /// Makes `output` the cursor's result.
-    pub fn show(&self, py: Python<'_>, sql: &str, output: Output, is_one: bool) -> PyResult<()> {
+    pub fn show(
+        &self,
+        py: Python<'_>,
+        sql: &str,
+        (output, more): Streamed,
+        is_one: bool,
+    ) -> PyResult<()> {
         let Output { columns, values, changes, last_insert_rowid, float_digits, .. } = output;
         let detect_types = self.connection.get().common.detect_types;
         let rows = (!values.is_empty())
             .then(|| ResultRows::new(py, values, columns.clone(), float_digits, detect_types));
+        let rows = rows.transpose()?;
         let last = LastResult {
-            rows: rows.transpose()?.map(Arc::new),
+            more: more
+                .zip(rows.as_ref())
+                .map(|(more, rows)| Arc::new((more, rows.with(py, Values::default())))),
+            batches: rows.map(Arc::new).into_iter().collect(),
             columns: Some(columns),
             changes: (StatementKind::of(sql) == StatementKind::Write).then_some(changes),
             ..LastResult::default()
@@ -241,7 +255,7 @@ impl PyCursor {
     }
 
     /// The rows are bound before the last result is dropped, since they may come from it.
-    fn run(&self, py: Python<'_>, sql: &str, bound: PyResult<Values>) -> PyResult<Output> {
+    fn run(&self, py: Python<'_>, sql: &str, bound: PyResult<Values>) -> PyResult<Streamed> {
         self.start(py)?;
         let connection = self.connection.get();
         let begin = connection.begin_before_writes().filter(|_| starts_with_write(sql));
@@ -254,17 +268,47 @@ impl PyCursor {
         }
         let rows = &bound?;
         connection.run_begun(py, |db| match (begin, rows.len()) {
-            (None, 1) => db.run(sql, &Vec::from_iter(rows.row(0))),
-            _ => db.run_many(sql, rows, begin.unwrap_or(Outside::CommitEach)),
+            (None, 1) => db.stream(sql, &Vec::from_iter(rows.row(0))),
+            _ => db.run_many(sql, rows, begin.unwrap_or(Outside::CommitEach)).map(|it| (it, None)),
         })
     }
 
     fn fetch<'py>(this: &Bound<'py, Self>, most: usize) -> PyResult<Vec<Bound<'py, PyAny>>> {
+        this.get().check(this.py())?;
+        let mut made = Self::fetch_from_a_batch(this, most)?;
+        while made.len() < most && this.get().has_a_batch(this.py())? {
+            made.append(&mut Self::fetch_from_a_batch(this, most - made.len())?);
+        }
+        Ok(made)
+    }
+
+    /// Has the engine compute the next one, if none is left.
+    fn has_a_batch(&self, py: Python<'_>) -> PyResult<bool> {
+        let (has_one, more) =
+            self.change(|state| (!state.last.batches.is_empty(), state.last.more.clone()));
+        let Some(more) = more.filter(|_| !has_one) else { return Ok(has_one) };
+        let rows = &more.0;
+        let fetch =
+            || tallyguard::check_no_stuck_body().map_err(Into::into).and_then(|()| rows.fetch());
+        let batch = released(py, fetch).map_err(|error| driver_error(py, error))?;
+        let batch = batch.map(|values| Arc::new(more.1.with(py, values)));
+        Ok(self.change(|CursorState { last, .. }| {
+            // Another thread may have run a new statement meanwhile.
+            if last.more.as_ref().is_some_and(|it| Arc::ptr_eq(it, &more)) {
+                last.batches.extend(batch.clone());
+            }
+            !last.batches.is_empty()
+        }))
+    }
+
+    fn fetch_from_a_batch<'py>(
+        this: &Bound<'py, Self>,
+        most: usize,
+    ) -> PyResult<Vec<Bound<'py, PyAny>>> {
         let (py, cursor, imports) = (this.py(), this.get(), imports());
-        cursor.check(py)?;
         let (rows, first, factory) = cursor.change(|CursorState { last, row_factory, .. }| {
-            let (first, rows) = (last.fetched, last.rows.clone());
-            last.fetched = first.saturating_add(most);
+            let (first, rows) = (last.fetched, last.batches.front().cloned());
+            last.fetched = rows.as_ref().map_or(0, |_| first.saturating_add(most));
             (rows, first, row_factory.as_ref().map(|it| it.clone_ref(py)))
         });
         let Some(rows) = rows else { return Ok(Vec::new()) };
@@ -283,12 +327,14 @@ impl PyCursor {
         let made: PyResult<_> =
             (first..rows.len().min(first.saturating_add(most))).map(make).collect();
         let _finished = cursor.change(|CursorState { last, .. }| {
-            last.rows.as_ref().filter(|it| Arc::ptr_eq(it, &rows))?;
+            last.batches.front().filter(|it| Arc::ptr_eq(it, &rows))?;
             // As in `sqlite3`, the next fetch starts at a row that could not be decoded.
             if made.is_err() {
                 last.fetched = next;
             }
-            last.rows.take_if(|rows| rows.len() <= last.fetched)
+            last.batches
+                .pop_front_if(|rows| rows.len() <= last.fetched)
+                .inspect(|_| last.fetched = 0)
         });
         made
     }

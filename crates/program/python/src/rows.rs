@@ -34,6 +34,12 @@ impl ResultRows {
         Ok(Self { values, converters: converters.collect::<PyResult<_>>()?, columns, float_digits })
     }
 
+    /// Another batch of the same result.
+    pub fn with(&self, py: Python<'_>, values: Values) -> Self {
+        let converters = self.converters.iter().map(|it| it.as_ref().map(|it| it.clone_ref(py)));
+        Self { values, columns: self.columns.clone(), converters: converters.collect(), ..*self }
+    }
+
     pub fn len(&self) -> usize {
         self.values.len()
     }

@@ -139,6 +139,14 @@ impl Volume {
         self.0.usage().wait()
     }
 
+    /// See [`crate::Volume::room_on_disk`].
+    ///
+    /// # Errors
+    /// The same.
+    pub fn room_on_disk(&self) -> Result<usize, Error> {
+        self.0.room_on_disk()
+    }
+
     /// Proves to a client that this program owned the volume after `challenge` reached it.
     ///
     /// # Errors

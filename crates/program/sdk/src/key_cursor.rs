@@ -9,6 +9,8 @@ use std::cmp::Ordering;
 use std::iter::Peekable;
 use std::sync::OnceLock;
 
+type LentPair<'a> = (&'a [u8], &'a [u8]);
+
 /// Goes through some keys in byte order, in little memory however many they are. See [`View::cursor`](crate::View::cursor).
 pub struct KeyCursor<'a> {
     stored: MergedCursor,
@@ -37,7 +39,7 @@ impl<'a> KeyCursor<'a> {
     /// # Errors
     /// Those of [`View::try_get`](crate::View::try_get).
     #[allow(clippy::should_implement_trait, reason = "an iterator cannot lend")]
-    pub fn next(&mut self) -> Result<Option<(&[u8], &[u8])>, Error> {
+    pub fn next(&mut self) -> Result<Option<LentPair<'_>>, Error> {
         Ok(self.next_entry()?.and_then(|entry| Some((entry.key, entry.value?))))
     }
 

@@ -114,6 +114,12 @@ impl<T, E: From<Error>> Pending<T, E> {
         }
     }
 
+    /// For the SQLite adapter: whether the volume has taken this call as a write, and so shows it already.
+    #[doc(hidden)]
+    pub fn has_written(&self) -> bool {
+        self.call.as_ref().is_some_and(|(_, ticket)| ticket.changes_volume())
+    }
+
     /// For the C library's queues, which hold a call until the program takes its result.
     #[doc(hidden)]
     pub fn watch(&self) -> CallWatch {

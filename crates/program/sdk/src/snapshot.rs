@@ -1,6 +1,7 @@
 //! One state of a volume, which its holder can go on reading after the call that took it.
 
 use crate::driver::{Driver, RevocableStore};
+use crate::limits::VolumeUsage;
 use crate::segment::{SharedValue, SortedPage};
 use crate::store::Store;
 use crate::{Error, View};
@@ -35,6 +36,14 @@ impl VolumeSnapshot {
         let store = self.store()?;
         let found = store.find(self.driver.reader_of(store.runs()), key)?;
         Ok(found.and_then(SortedPage::into_first_value))
+    }
+
+    /// None if the volume is all in memory.
+    ///
+    /// # Errors
+    /// The one that has ended the instance.
+    pub fn usage_if_large(&self) -> Result<Option<VolumeUsage>, Error> {
+        self.store().map(|store| store.runs().is_layered().then(|| store.usage()))
     }
 
     /// # Errors

@@ -7,7 +7,7 @@ use crate::changes::Changes;
 use crate::driver::{Driver, HeldTurn, TakenCall};
 use crate::format::entry::KeyChange;
 use crate::lent::LentEntries;
-use crate::segment::SortedPage;
+use crate::segment::{SegmentReader, SortedPage};
 use crate::store::Store;
 use crate::{Error, KeyCursor, KeyRange, ScanPage, limits};
 use std::sync::{Arc, OnceLock};
@@ -73,6 +73,16 @@ impl<'a> UnlockedTransaction<'a> {
         }
         let mut kept = lent.keep(KeyChange { key, value }.encoded()).map_err(noted)?;
         Ok(kept.next().and_then(|entry| entry.value))
+    }
+
+    /// Whether [`Self::get`] would wait for the disk. It is for a runtime that can let others run meanwhile.
+    #[doc(hidden)]
+    pub fn would_wait_for(&mut self, key: &[u8]) -> bool {
+        let misses = |store: &Store| {
+            let in_memory = SegmentReader::in_memory(self.driver.reader_of(store.runs()).cache);
+            store.runs().is_layered() && store.find(in_memory, key).is_err()
+        };
+        self.changes.get(key).is_none() && snapshot(&mut self.store, self.driver).is_ok_and(misses)
     }
 
     /// See [`View::scan_page`](crate::View::scan_page).

@@ -174,6 +174,13 @@ impl Volume {
         Pending::read(&self.driver, taken.map(|ticket| (Ok(()), ticket)))
     }
 
+    /// For the SQLite adapter. It fails if this instance knows that it takes no calls, and asks the mesh nothing.
+    #[doc(hidden)]
+    pub fn check_alive(&self) -> Result<(), Error> {
+        self.driver.spin_while_locked();
+        self.driver.lock()?.instance.store().map(drop)
+    }
+
     /// For the SQLite adapter, whose transactions outlast a call.
     #[doc(hidden)]
     pub fn snapshot(&self) -> Result<VolumeSnapshot, Error> {
@@ -193,9 +200,11 @@ impl Volume {
         self.driver.read_unconfirmed(body)
     }
 
-    /// For the SQLite adapter, whose own work must not end the instance. Writes of this many bytes
-    /// will not fill the disk, by what that says now.
-    #[doc(hidden)]
+    /// About how many more bytes of keys and values the disk has room for. That is the host's word, so it asks the
+    /// mesh nothing.
+    ///
+    /// # Errors
+    /// The one that has [ended](Self::ended) this instance.
     pub fn room_on_disk(&self) -> Result<usize, Error> {
         let free = self.driver.free_disk_bytes().and_then(|it| it.try_into().ok());
         self.driver.lock()?.instance.room_for_writes(free.unwrap_or(usize::MAX))
@@ -274,7 +283,7 @@ impl Volume {
         self.driver.scan_page(range, limit, MissThread::Pool)
     }
 
-    /// Resolves to how full the volume is.
+    /// Resolves to how much the volume holds. [`Self::room_on_disk`] tells how much more it can.
     ///
     /// # Errors
     /// Those of [`Self::read`].

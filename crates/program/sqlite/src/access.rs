@@ -62,7 +62,7 @@ impl SharedConnection {
         }
     }
 
-    /// Starts a call, on the `tx` of the closure with this number if there is one.
+    /// Starts a call, on the `tx` of the closure with this number if there is one. A query may still be paused.
     pub fn enter(&self, closure: Option<u64>) -> Result<Access<'_>> {
         // Asking the kernel each time would cost a load a quarter of its time.
         if is_in_child() {
@@ -84,6 +84,18 @@ impl SharedConnection {
         let mut access = Access { shared: self, session, turn };
         access.start_call();
         Ok(access)
+    }
+
+    /// Ends a paused query whose reader has gone, unless a call is running. The next call would.
+    pub fn tidy_if_idle(&self) {
+        if check_process().is_ok()
+            && let Ok(mut session) = self.session.try_lock()
+        {
+            // An aggregate of the program's may be dropped.
+            self.thread.store(this_thread(), Relaxed);
+            session.iter_mut().for_each(SqlSession::drop_unwanted);
+            self.thread.store(0, Relaxed);
+        }
     }
 
     pub fn withheld_counts(&self) -> ChangeCounts {

@@ -3,7 +3,7 @@
 //! This engine owns a private SQLite, and serves Rust, C and Python by five rules:
 //!
 //! 1. No handle of SQLite's escapes.
-//! 2. Each statement runs to its end inside one call, and its rows are copied out.
+//! 2. Each statement runs to its end before the next begins, and its rows are copied out.
 //! 3. Each result, error and callback passes one gate, which asks the mesh.
 //! 4. No commit reports success before its ack. It frees the write lock first, so commits share syncs.
 //! 5. Only a [closure](transact)'s `tx` gives results without waiting.
@@ -40,10 +40,12 @@ mod policy;
 mod queue;
 #[allow(unsafe_code)]
 mod raw;
+mod remainder;
 mod review;
 mod session;
 mod settings;
 mod storage;
+mod stream;
 mod text;
 mod typed;
 mod value;
@@ -58,6 +60,7 @@ pub use options::ConnectionOptions;
 pub use raw::{is_complete, real_to_text, sqlite_version};
 #[doc(hidden)]
 pub use settings::SettingsRule;
+pub use stream::{MoreRows, Streamed};
 pub use text::{StatementKind, parameter_names};
 pub use typed::*;
 pub use value::{BlobPlace, Column, Output, Value, ValueRef, Values};

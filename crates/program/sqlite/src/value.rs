@@ -78,6 +78,18 @@ impl Values {
         self.ends.push(self.cells.len());
     }
 
+    /// Adds all the rows of `later`.
+    pub(crate) fn append(&mut self, later: Self) {
+        if self.is_empty() {
+            *self = later;
+            return;
+        }
+        for row in 0..later.len() {
+            later.row(row).for_each(|value| self.push(value));
+            self.end_row();
+        }
+    }
+
     /// Keeps only the first `rows` rows.
     pub(crate) fn truncate(&mut self, rows: usize) {
         self.ends.truncate(rows);

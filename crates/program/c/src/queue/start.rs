@@ -8,14 +8,15 @@ use crate::handles::{self, lock};
 use crate::memory::bytes;
 use crate::scan::{read_range, tg_range};
 use crate::transaction::{self, tg_body};
+use crate::volume::tg_usage;
 use std::ffi::c_void;
-use tallyguard_sdk::limits::{MAX_LIVE, VolumeUsage};
+use tallyguard_sdk::limits::VolumeUsage;
 use tallyguard_sdk::{Committed, Error, KeyRange, Pending, Volume};
 
 fn start<T: Send + 'static, E: From<Error> + Send + 'static>(
     queue: *mut tg_queue,
     context: *mut c_void,
-    value: fn(T) -> CallValue,
+    value: impl FnOnce(T) -> CallValue + Send + 'static,
     call: impl FnOnce(&Volume) -> Result<Pending<T, E>, Error>,
 ) -> Result<(), CallFailure>
 where
@@ -130,10 +131,11 @@ pub unsafe extern "C" fn tg_start_get_usage(
 ) -> tg_code {
     unsafe {
         report(error, || {
-            let value = |usage: VolumeUsage| {
-                let fields =
-                    [usage.keys, usage.bytes, MAX_LIVE].map(|it| (it as u64).to_ne_bytes());
-                CallValue::Value(Some(fields.concat()))
+            // The call itself reports an instance that has ended.
+            let room = handles::get(queue)?.volume.room_on_disk().unwrap_or(0);
+            let value = move |found: VolumeUsage| {
+                let tg_usage { keys, bytes, max_bytes } = tg_usage::of(found, room);
+                CallValue::Value(Some([keys, bytes, max_bytes].map(u64::to_ne_bytes).concat()))
             };
             start(queue, context, value, |volume| Ok(volume.usage()))
         })

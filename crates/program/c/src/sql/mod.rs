@@ -2,6 +2,7 @@
 
 mod blobs;
 mod closure;
+mod cursor;
 mod functions;
 mod values;
 
@@ -19,7 +20,7 @@ use values::{borrow_all, tg_sql_rows, tg_sql_value};
 
 /// A connection to a sealed SQLite database, or the `tx` of a closure on one. Any thread may use it.
 ///
-/// Each call runs its statements to their end. On a connection it returns once the mesh has vouched
+/// A call on a connection returns once the mesh has vouched
 /// for its result or its error, and has acked any commit. On a `tx` it waits for nothing.
 pub struct tg_sql {
     db: Connection,

@@ -97,7 +97,7 @@ pub extern "C" fn tg_sql_blob(data: *const c_void, length: usize) -> tg_sql_valu
     tg_sql_value { r#type: TG_SQL_BLOB, data: data.cast(), length, ..tg_sql_value::NULL }
 }
 
-/// A copy of all that a statement gave. It is empty after a failure. Give it to tg_sql_rows_free.
+/// A copy of what a statement gave. It is empty after a failure. Give it to tg_sql_rows_free.
 #[repr(C)]
 pub struct tg_sql_rows {
     /// How many rows there are.

@@ -28,6 +28,8 @@ impl HostSettings {
     /// The setting that keeps a volume [wholly in memory](crate::SpillLimits::NEVER), if it is `false`. It does
     /// nothing to a volume that has spilled, or has copies.
     pub const SPILLS: &str = "tallyguard.spills";
+    /// The setting that gives [`Options::cache_bytes`], in MiB.
+    pub const CACHE_MIB: &str = "tallyguard.cache_mib";
     /// The setting that has a [bare boot](crate::bare) only check its disk, and then end the process. It holds
     /// these settings, which are left out otherwise, so a program that does not know it cannot reach the mesh.
     pub const VERIFY: &str = "tallyguard.verify";
@@ -42,6 +44,9 @@ impl HostSettings {
         }
         if setting_in(json, Self::SPILLS)? == Some(false) {
             options.spills = SpillLimits::NEVER;
+        }
+        if let Some(mib) = setting_in::<u32>(json, Self::CACHE_MIB)? {
+            options.cache_bytes = (mib as usize) << 20;
         }
         Ok((agent, options))
     }

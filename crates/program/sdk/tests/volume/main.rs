@@ -14,6 +14,7 @@ mod handshakes;
 mod healing;
 mod hints;
 mod keyless;
+mod large_reads;
 mod moves;
 mod ports;
 mod quorum_replies;

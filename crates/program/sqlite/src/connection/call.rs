@@ -2,7 +2,9 @@
 
 use crate::access::Access;
 use crate::gate::{Gate, Withheld};
+use crate::mutex::lock;
 use crate::nesting::{Nesting, Outlook};
+use crate::remainder::SharedRemainder;
 use crate::session::SqlSession;
 use crate::text::{self, StatementKind};
 use crate::{Connection, Error, Result};
@@ -40,7 +42,48 @@ impl Plan<'_> {
 
 impl Connection {
     pub(crate) fn enter(&self) -> Result<Access<'_>> {
-        self.shared.enter(self.closure)
+        let mut session = self.shared.enter(self.closure)?;
+        session.finish_paused(|session, error| self.confirmed(session, error));
+        Ok(session)
+    }
+
+    /// The error of a query that was paused, or else that of its gate.
+    fn confirmed(&self, session: &mut SqlSession, error: Error) -> Error {
+        if self.is_tx() {
+            return if session.failure().is_some() { error.doubted() } else { error };
+        }
+        self.pass_as_a_query(session).err().unwrap_or(error)
+    }
+
+    fn pass_as_a_query(&self, session: &mut SqlSession) -> Result<()> {
+        let outlook = Plan::One(&StatementKind::Query).outlook(session.nesting().clone());
+        let gate = Gate::after(session, &self.shared.released, false);
+        pass(session, gate, outlook)
+    }
+
+    /// Gives `remainder` the next batch of its query, unless that has ended.
+    pub(crate) fn resume(&self, remainder: &SharedRemainder) -> Result<()> {
+        let mut session = self.shared.enter(self.closure)?;
+        if !session.has_paused(remainder) {
+            return Ok(());
+        }
+        let mut batch = session.next_batch().map_err(|error| self.confirmed(&mut session, error));
+        // A query can write, as FTS3's `optimize()` does.
+        if !self.is_tx()
+            && batch.is_ok()
+            && session.db.context().hold.borrow().sent_bytes().is_some()
+        {
+            batch = self.pass_as_a_query(&mut session).and(batch);
+        }
+        let mut remainder = lock(remainder);
+        match batch {
+            Ok((rows, is_last)) => {
+                remainder.rows.append(rows);
+                remainder.outcome = is_last.then_some(Ok(()));
+            }
+            Err(error) => remainder.outcome = Some(Err(error)),
+        }
+        Ok(())
     }
 
     pub(super) fn call<T>(
@@ -87,7 +130,7 @@ impl Connection {
 
     /// Fails if this instance knows that it has ended. It asks the mesh nothing.
     pub(crate) fn check_alive(&self) -> Result<()> {
-        Ok(self.shared.volume.read_unconfirmed(|_| ())?)
+        Ok(self.shared.volume.check_alive()?)
     }
 }
 

@@ -14,8 +14,8 @@ use crate::storage::Hold;
 use crate::text::StatementKind;
 use crate::whole::flush_words;
 use crate::{
-    BlobPlace, ChangeCounts, ConnectionOptions, Error, Output, Result, SqlErrorKind, ValueRef,
-    Values,
+    BlobPlace, ChangeCounts, ConnectionOptions, Error, MoreRows, Output, Result, SqlErrorKind,
+    Streamed, ValueRef, Values,
 };
 use call::Plan;
 use std::sync::Arc;
@@ -25,7 +25,7 @@ use tallyguard_sdk::Volume;
 
 /// A connection to a sealed database, or a closure's `tx` on one.
 ///
-/// Each call runs its statements to their end, and returns once the mesh has vouched for what it
+/// Each call returns once the mesh has vouched for what it
 /// gives. Only a `tx` does not wait. Clones are the same connection, and any thread may use them.
 #[derive(Clone)]
 pub struct Connection {
@@ -62,6 +62,21 @@ impl Connection {
     pub fn run(&self, sql: &str, parameters: &[ValueRef<'_>]) -> Result<Output> {
         let kind = StatementKind::of(sql);
         self.call(Plan::One(&kind), |session| run_once(session, &kind, sql, parameters))
+    }
+
+    /// Like [`Self::run`], but a query with over 1 MiB of rows gives only the first, and runs on as the others are
+    /// fetched. Any other call on the connection first runs it to its end, and keeps its rows in memory.
+    pub fn stream(&self, sql: &str, parameters: &[ValueRef<'_>]) -> Result<Streamed> {
+        let kind = StatementKind::of(sql);
+        let (output, remainder) = self
+            .call(Plan::One(&kind), |session| {
+                session.may_pause = true;
+                let output = run_once(session, &kind, sql, parameters);
+                session.may_pause = false;
+                Ok((output?, session.take_remainder()))
+            })
+            .inspect_err(|_| self.shared.tidy_if_idle())?;
+        Ok((output, remainder.map(|remainder| MoreRows::new(self, remainder))))
     }
 
     /// Runs one statement now, and does not wait for the mesh. Calls that are in flight together
@@ -271,7 +286,7 @@ impl Connection {
         if self.closure.is_some() {
             return Err(self.enter()?.refuse_end("a closure cannot close its connection"));
         }
-        match self.enter() {
+        match self.shared.enter(None) {
             Err(error) if error.sql_kind() == Some(SqlErrorKind::Closed) => Ok(()),
             session => session.map(|session| session.close()),
         }

@@ -1,10 +1,10 @@
-//! `sqlite3_file`: the sealed database, or a journal or temporary file in memory.
+//! `sqlite3_file`: the sealed database, or a journal or temporary file.
 
 use super::api::Data;
 use super::context::Context;
 use crate::Error;
 use crate::code;
-use crate::storage::{BLOCK, LockRefusal, Scratch};
+use crate::storage::{BLOCK, LockRefusal, RollbackJournal, Scratch};
 use std::ffi::c_int;
 use std::ptr::null;
 
@@ -22,22 +22,28 @@ pub struct File {
     methods: Option<&'static Methods>,
     context: *const Context,
     /// None for the sealed database.
-    scratch: Option<Scratch>,
+    side: Option<SideFile>,
+}
+
+pub enum SideFile {
+    /// The sealed database's.
+    Journal(RollbackJournal),
+    Temporary(Scratch),
 }
 
 impl File {
     /// What a failed open must leave.
     pub fn closed() -> Self {
-        Self { methods: None, context: null(), scratch: None }
+        Self { methods: None, context: null(), side: None }
     }
 
-    pub fn new(context: *const Context, is_main: bool) -> Self {
-        Self { methods: Some(&METHODS), context, scratch: (!is_main).then(Scratch::default) }
+    pub fn new(context: *const Context, side: Option<SideFile>) -> Self {
+        Self { methods: Some(&METHODS), context, side }
     }
 
-    fn parts(&mut self) -> (&Context, Option<&mut Scratch>) {
+    fn parts(&mut self) -> (&Context, Option<&mut SideFile>) {
         // SAFETY: a connection's context outlives its files.
-        (unsafe { &*self.context }, self.scratch.as_mut())
+        (unsafe { &*self.context }, self.side.as_mut())
     }
 }
 
@@ -86,31 +92,31 @@ unsafe extern "C" fn read(file: &mut File, into: *mut u8, length: c_int, offset:
         into.write_bytes(0, length);
         std::slice::from_raw_parts_mut(into, length)
     };
-    let result = match file.parts() {
-        (_, Some(scratch)) => {
-            scratch.read(offset, buffer);
-            code::OK
-        }
-        (context, None) => context.code_of(context.hold.borrow().read(offset, buffer)),
-    };
+    let (context, side) = file.parts();
+    let result = context.code_of(match side {
+        Some(SideFile::Journal(it)) => it.read(context.hold.borrow().contents(), offset, buffer),
+        Some(SideFile::Temporary(it)) => it.read(offset, buffer),
+        None => context.hold.borrow().read(offset, buffer),
+    });
     let is_short = offset + length as u64 > length_of(file);
     if result == code::OK && is_short { code::IOERR_SHORT_READ } else { result }
 }
 
 unsafe extern "C" fn write(file: &mut File, from: *const u8, length: c_int, offset: i64) -> c_int {
     let bytes = unsafe { std::slice::from_raw_parts(from, length as usize) };
-    let (context, scratch) = file.parts();
-    context.code_of(match scratch {
-        Some(scratch) => scratch.write(offset as u64, bytes),
-        None => (context.hold.borrow_mut().contents_to_change())
-            .and_then(|contents| contents.write(offset as u64, bytes)),
+    let ((context, side), offset) = (file.parts(), offset as u64);
+    context.code_of(match side {
+        Some(SideFile::Journal(it)) => it.write(context.hold.borrow().contents(), offset, bytes),
+        Some(SideFile::Temporary(it)) => it.write(offset, bytes),
+        None => context.hold.borrow_mut().write(offset, bytes),
     })
 }
 
 extern "C" fn truncate(file: &mut File, length: i64) -> c_int {
-    let (context, scratch) = file.parts();
-    context.code_of(match scratch {
-        Some(scratch) => scratch.resize(length as u64),
+    let (context, side) = file.parts();
+    context.code_of(match side {
+        Some(SideFile::Journal(it)) => it.resize(length as u64),
+        Some(SideFile::Temporary(it)) => it.resize(length as u64),
         None => (context.hold.borrow_mut().contents_to_change())
             .and_then(|contents| contents.resize(length as u64)),
     })
@@ -123,7 +129,8 @@ extern "C" fn sync(_: &mut File, _: c_int) -> c_int {
 
 fn length_of(file: &mut File) -> u64 {
     match file.parts() {
-        (_, Some(scratch)) => scratch.length(),
+        (_, Some(SideFile::Journal(it))) => it.length(),
+        (_, Some(SideFile::Temporary(it))) => it.length(),
         (context, None) => context.hold.borrow().contents().map_or(0, |it| it.length()),
     }
 }

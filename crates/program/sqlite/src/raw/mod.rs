@@ -18,7 +18,7 @@ pub use context::Context;
 pub use database::Database;
 pub use indexes::IndexJob;
 pub use set_aside::IndexesAside;
-pub use statement::{KeptStatement, RawStatement};
+pub use statement::{KeptStatement, RawStatement, Stepped};
 
 use std::ffi::{CStr, CString, c_char};
 

@@ -8,7 +8,7 @@
 #define SQLITE_OMIT_LOAD_EXTENSION
 #define SQLITE_OMIT_SHARED_CACHE
 #define SQLITE_OMIT_WAL
-/* Temporary files always go to our VFS, which keeps them in memory and bounds them. */
+/* Temporary files always go to our VFS, which seals and bounds them. */
 #define SQLITE_TEMP_STORE 0
 /* Deleted rows leave the volume, and freed pages take no room in it. */
 #define SQLITE_SECURE_DELETE

@@ -1,6 +1,6 @@
-//! A prepared statement, which only ever runs from its start to its end.
+//! A prepared statement, which runs from its start to its end before any other does.
 
-use super::api::{self, RawValue, STATIC, Stmt, UTF8};
+use super::api::{self, RawValue, STATIC, Stmt, TRANSIENT, UTF8};
 use super::{Database, slice_of, string_of};
 use crate::code;
 use crate::{Column, Error, Result, SqlErrorKind, ValueRef, Values};
@@ -17,6 +17,12 @@ pub struct RawStatement {
     raw: *mut Stmt,
     /// With the number of times that SQLite had prepared it again.
     columns: RefCell<Option<(c_int, Arc<[Column]>)>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stepped {
+    Paused,
+    Done,
 }
 
 /// A statement that its connection keeps.
@@ -105,18 +111,42 @@ impl RawStatement {
         is_enclosed: bool,
     ) -> Result<()> {
         // SAFETY: the parameters are unbound before their borrow ends.
+        let outcome = unsafe { self.bind(parameters, STATIC) }
+            .and_then(|()| self.step_until(rows, max_size, is_enclosed, usize::MAX));
+        self.reset();
+        outcome.map(drop)
+    }
+
+    /// Like [`Self::run`], but a query pauses at `pause_at` bytes of rows. It must then go on, or be reset.
+    pub fn start(
+        &self,
+        parameters: &[ValueRef<'_>],
+        rows: &mut Values,
+        max_size: usize,
+        pause_at: usize,
+    ) -> Result<Stepped> {
+        // SAFETY: SQLite copies the parameters.
+        unsafe { self.bind(parameters, TRANSIENT) }.inspect_err(|_| self.reset())?;
+        self.go_on(rows, max_size, if self.may_write() { usize::MAX } else { pause_at })
+    }
+
+    pub fn go_on(&self, rows: &mut Values, max_size: usize, pause_at: usize) -> Result<Stepped> {
+        let outcome = self.step_until(rows, max_size, false, pause_at);
+        if !matches!(outcome, Ok(Stepped::Paused)) {
+            self.reset();
+        }
+        outcome
+    }
+
+    pub fn reset(&self) {
+        // SAFETY: the statement lives.
         unsafe {
-            self.db.context().running.set(self.raw);
-            let outcome =
-                self.bind(parameters).and_then(|()| self.step_to_end(rows, max_size, is_enclosed));
-            self.db.context().running.set(null_mut());
             api::tgs_reset(self.raw);
             api::tgs_clear_bindings(self.raw);
-            outcome
         }
     }
 
-    unsafe fn bind(&self, parameters: &[ValueRef<'_>]) -> Result<()> {
+    unsafe fn bind(&self, parameters: &[ValueRef<'_>], keeping: isize) -> Result<()> {
         let (wanted, given) =
             (unsafe { api::tgs_bind_parameter_count(self.raw) }, parameters.len());
         if wanted as usize != given {
@@ -136,7 +166,7 @@ impl RawStatement {
                         at,
                         start_of(text),
                         text.len() as u64,
-                        STATIC,
+                        keeping,
                         UTF8,
                     ),
                     ValueRef::Blob(bytes) => api::tgs_bind_blob64(
@@ -144,22 +174,37 @@ impl RawStatement {
                         at,
                         start_of(bytes),
                         bytes.len() as u64,
-                        STATIC,
+                        keeping,
                     ),
                 }
             })
         })
     }
 
-    unsafe fn step_to_end(
+    fn step_until(
         &self,
         rows: &mut Values,
         max_size: usize,
         is_enclosed: bool,
-    ) -> Result<()> {
+        pause_at: usize,
+    ) -> Result<Stepped> {
+        self.db.context().running.set(self.raw);
+        // SAFETY: the statement lives, and has its parameters.
+        let outcome = unsafe { self.step(rows, max_size, is_enclosed, pause_at) };
+        self.db.context().running.set(null_mut());
+        outcome
+    }
+
+    unsafe fn step(
+        &self,
+        rows: &mut Values,
+        max_size: usize,
+        is_enclosed: bool,
+        pause_at: usize,
+    ) -> Result<Stepped> {
         loop {
             match unsafe { api::tgs_step(self.raw) } {
-                code::DONE => return Ok(()),
+                code::DONE => return Ok(Stepped::Done),
                 code::ROW => {}
                 result => return Err(self.db.error(result)),
             }
@@ -171,6 +216,9 @@ impl RawStatement {
                 return Err(error);
             }
             self.db.context().stop_if_due();
+            if rows.size() >= pause_at {
+                return Ok(Stepped::Paused);
+            }
         }
     }
 

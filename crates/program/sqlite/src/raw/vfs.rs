@@ -2,8 +2,9 @@
 
 use super::api::{self, Data, Text};
 use super::context::Context;
-use super::file::File;
+use super::file::{File, SideFile};
 use crate::code;
+use crate::storage::{RollbackJournal, Scratch};
 use std::cell::Cell;
 use std::ffi::{CStr, CString, c_char, c_int};
 use std::ptr::{null, null_mut};
@@ -11,6 +12,7 @@ use std::sync::Once;
 use std::time::SystemTime;
 
 const OPEN_MAIN_DB: c_int = 0x100;
+const OPEN_MAIN_JOURNAL: c_int = 0x800;
 /// The Unix epoch, in milliseconds since the start of the Julian calendar.
 const UNIX_EPOCH_MS: i64 = 210_866_760_000_000;
 
@@ -114,7 +116,13 @@ unsafe extern "C" fn open(
         unsafe { file.write(File::closed()) };
         return code::CANTOPEN;
     }
-    unsafe { file.write(File::new(vfs.context, is_main)) };
+    // SAFETY: the context outlives the VFS.
+    let hold = unsafe { &*vfs.context }.hold.borrow();
+    let side = (!is_main).then(|| match flags & OPEN_MAIN_JOURNAL != 0 && !name.is_null() {
+        true => SideFile::Journal(RollbackJournal::new(hold.volume())),
+        false => SideFile::Temporary(Scratch::new(hold.volume())),
+    });
+    unsafe { file.write(File::new(vfs.context, side)) };
     if !granted.is_null() {
         unsafe { granted.write(flags) };
     }

@@ -3,30 +3,23 @@
 //! Writes are buffered, and a commit makes them one write to the volume. So the volume only ever
 //! shows committed states, whatever SQLite's journal and sync settings are.
 //!
-//! A large transaction sends the blocks that it appends ahead of its commit, so that they are sealed
-//! and synced while SQLite works. They lie past the committed length, where no reader looks, until
-//! the commit moves that length. The volume keeps its writes in order, so the commit's ack covers them.
-//! One that would be too large also sends ahead the blocks that replace zeros, such as freed pages. The
-//! header lists those, and readers take them for zeros until the commit.
+//! A large transaction sends blocks ahead of its commit, to where no reader looks: those that it appends lie
+//! past the committed length, and those that it overwrites go to their other places. The commit then moves the
+//! length and changes the maps. The volume keeps its writes in order, so the commit's ack covers them.
 
-use super::block::{BLOCK, PlainBlock, blocks_in, is_zero, pieces};
-use super::draft::{BlockMap, UncommittedBlocks, bytes_of};
-use super::shared::{Ack, SharedDatabase, Snapshot};
+use super::block::{BLOCK, PlainBlock, blocks_in, pieces};
+use super::block_set::BlockSet;
+use super::draft::{BlockMap, MOST_BYTES_BESIDE_A_BLOCK, UncommittedBlocks};
+use super::outbox::{Ack, Outbox, StoredWrite};
+use super::shared::SharedDatabase;
+use super::sizes::{BLOCKS_A_PIECE, MAX_DRAFT, SEND_AHEAD_BYTES};
 use super::stamp::{self, WriterStamp};
-use super::stored::Header;
-use std::collections::{BTreeSet, VecDeque};
+use super::stored::{Header, PlacedBlocks, StoredDatabase, StoredPlace};
 use std::sync::Arc;
 use tallyguard_sdk::Error;
-use tallyguard_sdk::limits::{MAX_BACKLOG, MAX_LIVE, MAX_TRANSACTION};
 
-/// This leaves room in the volume's transaction for the blocks' keys.
-const MAX_DRAFT: usize = MAX_TRANSACTION / 16 * 15;
-/// How far a file grows before its new blocks are sent ahead.
-const SEND_AHEAD_BYTES: u64 = 2 << 20;
-/// A transaction waits for the disk and the mesh once it has this many such writes in flight.
-const MAX_SENT_AHEAD: usize = 4;
-/// It also waits before a write that takes those past this, so that it cannot fill the backlog.
-const MAX_BYTES_IN_FLIGHT: usize = MAX_BACKLOG / 4;
+/// All of its maps must fit in one write, beside a full draft.
+const MAX_DATABASE: usize = 512 << 30;
 
 /// A write that the volume has taken.
 pub struct SentCommit {
@@ -35,203 +28,170 @@ pub struct SentCommit {
 }
 
 pub struct FileContents {
-    pub snapshot: Snapshot,
-    /// As the volume had it at the snapshot. Only the holder of the write lock changes it.
-    header: Header,
-    draft: UncommittedBlocks,
-    /// How many of the draft's bytes lie before the committed length.
-    overwritten: usize,
+    shared: Arc<SharedDatabase>,
+    /// A writer's follows its writes, which no other connection's come between.
+    stored: Result<StoredDatabase, Error>,
+    /// The number of the commit that it shows.
+    commit: u64,
     length: u64,
-    /// Whether the stored blocks that belong to no commit are this transaction's.
-    is_writing: bool,
-    /// The writes in flight, with the size of each.
-    sent_ahead: VecDeque<(Ack, usize)>,
-    /// Why one of this transaction's changes failed. It can then only be rolled back.
+    /// From the transaction's first change. The strays are then its own.
+    changes: Option<Box<FileChanges>>,
+}
+
+struct FileChanges {
+    draft: UncommittedBlocks,
+    /// The committed blocks for which the transaction has others, in their other places.
+    moved: BlockSet,
+    /// Those that it has ever moved, though it may have changed them back.
+    spare: BlockSet,
+    outbox: Outbox,
+    /// Why one of the changes failed. The transaction can then only be rolled back.
     failure: Option<Error>,
 }
 
 impl FileContents {
     pub fn newest(shared: &Arc<SharedDatabase>) -> Result<Self, Error> {
-        let (snapshot, header) = shared.snapshot()?;
-        Ok(Self {
-            snapshot,
-            length: header.length,
-            header,
-            draft: UncommittedBlocks::default(),
-            overwritten: 0,
-            is_writing: false,
-            sent_ahead: VecDeque::new(),
-            failure: None,
-        })
+        let (stored, commit) = shared.newest()?;
+        let length = stored.header.length;
+        Ok(Self { shared: shared.clone(), stored: Ok(stored), commit, length, changes: None })
+    }
+
+    pub fn is_newest(&self) -> bool {
+        self.shared.commits() == self.commit
     }
 
     pub fn length(&self) -> u64 {
         self.length
     }
 
-    fn committed_blocks(&self) -> u64 {
-        blocks_in(self.header.length)
+    fn stored(&self) -> Result<&StoredDatabase, Error> {
+        self.stored.as_ref().map_err(Error::clone)
     }
 
     /// Bytes past the end read as zeros.
     pub fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), Error> {
-        for piece in pieces(offset, buffer.len()) {
+        let Some(changes) = &self.changes else { return self.read_committed(offset, buffer) };
+        pieces(offset, buffer.len()).try_for_each(|piece| {
             let copy =
                 |block: &[u8]| buffer[piece.in_buffer].copy_from_slice(&block[piece.in_block]);
-            match self.draft.get(piece.index) {
-                Some(block) => copy(block),
-                None => self.with_stored(piece.index, copy)?,
-            }
-        }
-        Ok(())
+            changes.with_block(self.stored()?, piece.index, copy)
+        })
     }
 
-    fn with_stored<T>(&self, index: u64, take: impl FnOnce(&[u8]) -> T) -> Result<T, Error> {
-        if !(self.is_writing && index < self.header.blocks || self.header.has_committed(index)) {
-            return Ok(take(&[0; BLOCK]));
-        }
-        self.snapshot.with_block(index, take)
+    /// The file as it was before the transaction.
+    pub fn read_committed(&self, offset: u64, buffer: &mut [u8]) -> Result<(), Error> {
+        pieces(offset, buffer.len()).try_for_each(|piece| {
+            let copy =
+                |block: &[u8]| buffer[piece.in_buffer].copy_from_slice(&block[piece.in_block]);
+            self.stored()?.with_committed(piece.index, copy)
+        })
     }
 
-    pub fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<(), Error> {
-        let length = self.length().max(offset + bytes.len() as u64);
-        self.change(length, |contents| {
-            contents.stage_bytes(offset, bytes)?;
-            contents.send_ahead_if_due()
+    /// Whether that file has these bytes here.
+    pub fn has_committed(&self, offset: u64, bytes: &[u8]) -> Result<bool, Error> {
+        pieces(offset, bytes.len()).try_fold(true, |so_far, piece| {
+            let is_same = |block: &[u8]| block[piece.in_block] == bytes[piece.in_buffer];
+            Ok(so_far && self.stored()?.with_committed(piece.index, is_same)?)
+        })
+    }
+
+    pub fn write(&mut self, offset: u64, bytes: &[u8], only_deletes: bool) -> Result<(), Error> {
+        let length = self.length.max(offset + bytes.len() as u64);
+        self.change(length, |contents, changes| {
+            changes.stage_bytes(contents.stored()?, offset, bytes)?;
+            contents.send_ahead_if_due(changes, only_deletes)
         })
     }
 
     /// What is cut off becomes zeros, and so leaves the volume.
     pub fn resize(&mut self, length: u64) -> Result<(), Error> {
-        let mut cut = pieces(length, self.length().saturating_sub(length) as usize);
-        self.change(length, |contents| {
+        let mut cut = pieces(length, self.length.saturating_sub(length) as usize);
+        self.change(length, |contents, changes| {
             cut.try_for_each(|piece| {
-                let offset = length + piece.in_buffer.start as u64;
-                contents.stage_bytes(offset, &[0; BLOCK][piece.in_block])
+                let (stored, zeros) = (contents.stored()?, &[0; BLOCK][piece.in_block]);
+                if zeros.len() < BLOCK {
+                    changes.stage_bytes(stored, length + piece.in_buffer.start as u64, zeros)?;
+                } else if piece.index < stored.header.blocks {
+                    changes.draft.insert(piece.index, None);
+                } else {
+                    changes.draft.remove(piece.index);
+                }
+                contents.send_ahead_if_due(changes, true)
             })
         })
     }
 
-    fn change(
+    fn change<T>(
         &mut self,
         length: u64,
-        body: impl FnOnce(&mut Self) -> Result<(), Error>,
-    ) -> Result<(), Error> {
-        self.failure.clone().map_or(Ok(()), Err)?;
-        let is_first = !std::mem::replace(&mut self.is_writing, true);
-        let outcome = check("database", length as usize, MAX_LIVE).and_then(|()| {
+        body: impl FnOnce(&mut Self, &mut FileChanges) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let is_first = self.changes.is_none();
+        let mut changes = self.changes.take().unwrap_or_else(|| FileChanges::new(&self.shared));
+        let outcome = changes.failure.clone().map_or(Ok(()), Err).and_then(|()| {
             if is_first {
-                // Since the snapshot, another writer may have sent blocks ahead and given up.
-                self.header = self.snapshot.catch_up()?;
-                self.remove_uncommitted()?;
+                self.start_writing(&changes.outbox)?;
+            }
+            if length > MAX_DATABASE as u64 {
+                return Err(Error::TooLarge {
+                    what: "database",
+                    found: length as usize,
+                    limit: MAX_DATABASE,
+                });
             }
             self.length = length;
-            body(self)
+            body(self, &mut changes)
         });
-        outcome.inspect_err(|error| self.failure = Some(error.clone()))
+        changes.failure = outcome.as_ref().err().cloned();
+        self.changes = Some(changes);
+        outcome
     }
 
-    fn stage_bytes(&mut self, offset: u64, bytes: &[u8]) -> Result<(), Error> {
-        for piece in pieces(offset, bytes.len()) {
-            let part = &bytes[piece.in_buffer];
-            let mut amended;
-            let block = if part.len() == BLOCK {
-                part
-            } else {
-                amended = PlainBlock::zeroed();
-                self.read(piece.index * BLOCK as u64, &mut amended)?;
-                amended[piece.in_block].copy_from_slice(part);
-                &amended
-            };
-            let before = self.draft.bytes();
-            // SQLite writes all of a large row's pages, though most have not changed.
-            if self.with_stored(piece.index, |stored| stored == block)? {
-                self.draft.remove(piece.index);
-            } else {
-                self.draft.insert(piece.index, PlainBlock::unless_zero(block));
-            }
-            if piece.index < self.committed_blocks() {
-                self.overwritten = self.overwritten + self.draft.bytes() - before;
-            }
+    /// Since the snapshot, another writer may have sent blocks ahead and given up.
+    fn start_writing(&mut self, outbox: &Outbox) -> Result<(), Error> {
+        self.after(|| Ok(()))?;
+        match self.stored()?.header.may_have_strays() {
+            true => self.after(|| outbox.sweep_all()),
+            false => Ok(()),
         }
-        Ok(())
     }
 
-    fn send_ahead_if_due(&mut self) -> Result<(), Error> {
-        // A block that is changed again waits for the commit, or an index that SQLite keeps
+    /// Takes a new snapshot after `write`, which would have to copy any page that the old one shared.
+    fn after<T>(&mut self, write: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
+        self.stored = Err(Error::Closed);
+        let outcome = write();
+        self.stored = StoredDatabase::newest(&self.shared.volume, &self.shared.keys);
+        outcome
+    }
+
+    fn send_ahead_if_due(
+        &mut self,
+        changes: &mut FileChanges,
+        only_deletes: bool,
+    ) -> Result<(), Error> {
+        let stored_blocks = self.stored()?.header.blocks;
+        // A block that is changed again waits for as long as it can, or an index that SQLite keeps
         // spilling would be sealed over and over.
-        if self.length >= self.header.blocks * BLOCK as u64 + SEND_AHEAD_BYTES {
-            self.send_appended(self.header.blocks)?;
+        let first = match () {
+            () if changes.draft.weight() > MAX_DRAFT => 0,
+            () if self.length >= stored_blocks * BLOCK as u64 + SEND_AHEAD_BYTES => stored_blocks,
+            () => return Ok(()),
+        };
+        let mut blocks = changes.draft.split_off(first).into_iter().peekable();
+        loop {
+            let piece = blocks.by_ref().take(BLOCKS_A_PIECE).collect();
+            let write = changes.ahead(self.stored()?, piece, self.length, only_deletes)?;
+            self.admit(&write)?;
+            self.after(|| changes.outbox.send(write))?;
+            if blocks.peek().is_none() {
+                return Ok(());
+            }
         }
-        if self.overwritten > MAX_DRAFT {
-            self.send_in_place_of_zeros()?;
-        }
-        check("transaction", self.overwritten, MAX_DRAFT)
     }
 
-    /// Sends ahead the last of the appended blocks, until they cannot make the commit too large.
-    fn trim_draft(&mut self) -> Result<(), Error> {
-        while self.draft.bytes() > MAX_BYTES_IN_FLIGHT.max(self.overwritten) {
-            let first =
-                self.draft.indexes().nth_back(MAX_BYTES_IN_FLIGHT / MAX_SENT_AHEAD / BLOCK - 1);
-            self.send_appended(first.unwrap_or(0).max(self.committed_blocks()))?;
-        }
-        Ok(())
-    }
-
-    fn send_appended(&mut self, first: u64) -> Result<(), Error> {
-        let blocks = self.draft.split_off(first);
-        self.send_ahead(blocks, self.header.filled.clone())
-    }
-
-    fn send_in_place_of_zeros(&mut self) -> Result<(), Error> {
-        let mut filled = BTreeSet::from_iter(self.header.filled.iter().copied());
-        for index in self.draft.indexes().take_while(|index| *index < self.committed_blocks()) {
-            filled.extend(self.with_stored(index, is_zero)?.then_some(index));
-        }
-        let filled = Vec::from_iter(filled);
-        let blocks = self.draft.take(&filled);
-        self.overwritten -= bytes_of(blocks.values());
-        self.send_ahead(blocks, filled)
-    }
-
-    fn send_ahead(&mut self, blocks: BlockMap, filled: Vec<u64>) -> Result<(), Error> {
-        let bytes = bytes_of(blocks.values());
-        self.wait_for_room(MAX_SENT_AHEAD - 1, bytes)?;
-        let end = blocks_in(self.length).max(self.header.blocks);
-        let header = Header { blocks: end, filled, ..self.header.settled(self.header.length) };
-        let ack = self.send(header, blocks, false, false)?;
-        self.sent_ahead.push_back((ack, bytes));
-        Ok(())
-    }
-
-    /// Waits until no more than `most` writes are in flight, and `bytes` more fit beside them.
-    fn wait_for_room(&mut self, most: usize, bytes: usize) -> Result<(), Error> {
-        while (self.sent_ahead.len() > most || self.bytes_in_flight() + bytes > MAX_BYTES_IN_FLIGHT)
-            && let Some((oldest, _)) = self.sent_ahead.pop_front()
-        {
-            // This write is no commit, so nothing that a caller can see is in doubt.
-            oldest.wait().map_err(|error| match error {
-                Error::InDoubt(cause) => *cause,
-                other => other,
-            })?;
-        }
-        Ok(())
-    }
-
-    fn bytes_in_flight(&self) -> usize {
-        self.sent_ahead.iter().map(|(_, bytes)| bytes).sum()
-    }
-
-    fn has_changes(&self) -> bool {
-        !self.draft.is_empty() || self.length != self.header.length
-    }
-
-    fn write_stamp(&mut self, stamp: WriterStamp) -> Result<(), Error> {
-        self.change(self.length, |contents| match contents.length {
-            0 => Ok(()),
-            _ => contents.stage_bytes(stamp::OFFSET as u64, &stamp.to_bytes()),
-        })
+    fn admit(&self, write: &StoredWrite) -> Result<(), Error> {
+        let bytes = write.bytes() + write.blocks.len() * MOST_BYTES_BESIDE_A_BLOCK;
+        self.shared.provenance.admit_write(bytes)
     }
 
     /// Hands the transaction to the volume, if it has changed anything.
@@ -240,55 +200,160 @@ impl FileContents {
         stamp: WriterStamp,
         is_deletion: bool,
     ) -> Result<Option<SentCommit>, Error> {
-        self.failure.clone().map_or(Ok(()), Err)?;
-        if !self.has_changes() {
+        if self.changes.is_none() {
             return Ok(None);
         }
-        self.write_stamp(stamp)?;
-        self.change(self.length, |contents| {
-            contents.trim_draft()?;
-            contents.wait_for_room(MAX_SENT_AHEAD, contents.draft.bytes())
+        let sent = self.change(self.length, |contents, changes| {
+            let (stored, length) = (contents.stored()?, contents.length);
+            let has_moved = changes.moved.iter().next().is_some();
+            if changes.draft.is_empty() && !has_moved && length == stored.header.length {
+                return Ok(None);
+            }
+            if length > 0 {
+                changes.stage_bytes(stored, stamp::OFFSET as u64, &stamp.to_bytes())?;
+            }
+            let write = changes.committing(stored, length, is_deletion)?;
+            contents.admit(&write)?;
+            changes.outbox.wait_for_room(write.bytes())?;
+            let bytes = write.bytes() + changes.outbox.bytes_in_flight();
+            let (shared, mut commit) = (contents.shared.clone(), contents.commit);
+            let ack =
+                contents.after(|| changes.outbox.write(write, || commit = shared.count_commit()));
+            contents.commit = commit;
+            Ok(Some(SentCommit { ack: ack?, bytes }))
         })?;
-        let bytes = self.draft.bytes() + self.bytes_in_flight();
-        let blocks = self.draft.split_off(0);
-        self.overwritten = 0;
-        let ack = self.send(self.header.settled(self.length), blocks, true, is_deletion)?;
-        Ok(Some(SentCommit { ack, bytes }))
+        self.end_transaction();
+        Ok(sent)
     }
 
-    /// Drops whatever was not committed.
+    /// Drops whatever was not committed, and whatever a commit has replaced.
     pub fn end_transaction(&mut self) {
-        if std::mem::take(&mut self.is_writing) {
+        let Some(changes) = self.changes.take() else { return };
+        let Ok(stored) = &self.stored else { return };
+        self.length = stored.header.length;
+        if stored.header.may_have_strays() {
+            // The strays are an earlier writer's, if the first change failed to sweep them.
+            let is_own = changes.spare.maps().next().is_some();
+            let others = if is_own { 0..0 } else { stored.header.spare.clone() };
             // If this fails, the next writer removes them.
-            let _ = self.remove_uncommitted();
-            (self.draft, self.overwritten) = Default::default();
-            self.length = self.header.length;
-            self.sent_ahead.clear();
-            self.failure = None;
+            let _ = changes.outbox.sweep(stored, changes.spare.iter().chain(others));
+            let _ = self.after(|| Ok(()));
         }
-    }
-
-    fn remove_uncommitted(&mut self) -> Result<(), Error> {
-        let zeros: BlockMap = self.header.uncommitted().map(|index| (index, None)).collect();
-        if zeros.is_empty() {
-            return Ok(());
-        }
-        self.send(self.header.settled(self.header.length), zeros, false, true).map(drop)
-    }
-
-    fn send(
-        &mut self,
-        header: Header,
-        blocks: BlockMap,
-        commits: bool,
-        is_deletion: bool,
-    ) -> Result<Ack, Error> {
-        let ack = self.snapshot.write(&header, blocks, commits, is_deletion)?;
-        self.header = header;
-        Ok(ack)
     }
 }
 
-fn check(what: &'static str, found: usize, limit: usize) -> Result<(), Error> {
-    if found > limit { Err(Error::TooLarge { what, found, limit }) } else { Ok(()) }
+impl FileChanges {
+    fn new(shared: &SharedDatabase) -> Box<Self> {
+        let ((draft, moved, spare), outbox) =
+            (Default::default(), Outbox::new(&shared.volume, &shared.keys));
+        Box::new(Self { draft, moved, spare, outbox, failure: None })
+    }
+
+    fn with_block<T>(
+        &self,
+        stored: &StoredDatabase,
+        index: u64,
+        take: impl FnOnce(&[u8]) -> T,
+    ) -> Result<T, Error> {
+        match self.draft.get(index) {
+            Some(block) => Ok(take(block)),
+            None if self.moved.contains(index) => {
+                stored.with_block(stored.place_of(index)?.other(), take)
+            }
+            None => in_own_place(stored, index, take),
+        }
+    }
+
+    fn stage_bytes(
+        &mut self,
+        stored: &StoredDatabase,
+        offset: u64,
+        bytes: &[u8],
+    ) -> Result<(), Error> {
+        for piece in pieces(offset, bytes.len()) {
+            let part = &bytes[piece.in_buffer];
+            let mut amended;
+            let block = if part.len() == BLOCK {
+                part
+            } else {
+                amended = self.with_block(stored, piece.index, PlainBlock::copy_of)?;
+                amended[piece.in_block].copy_from_slice(part);
+                &amended
+            };
+            // SQLite writes all of a large row's pages, though most have not changed. So does a rollback.
+            if in_own_place(stored, piece.index, |there| there == block)? {
+                self.draft.remove(piece.index);
+                self.moved.remove(piece.index);
+            } else {
+                self.draft.insert(piece.index, PlainBlock::unless_zero(block));
+            }
+        }
+        Ok(())
+    }
+
+    /// The write that stores these blocks of a file of `length` bytes, and leaves the committed file as it is.
+    fn ahead(
+        &mut self,
+        stored: &StoredDatabase,
+        piece: BlockMap,
+        length: u64,
+        is_deletion: bool,
+    ) -> Result<StoredWrite, Error> {
+        // A file that is being cut still has blocks past its length.
+        let end = piece.last_key_value().map_or(0, |(last, _)| last + 1).max(blocks_in(length));
+        let mut header = Header { blocks: end.max(stored.header.blocks), ..stored.header.next() };
+        let mut blocks = PlacedBlocks::new();
+        for (index, block) in piece {
+            let place = stored.place_of(index)?;
+            if !header.has_committed(index) {
+                blocks.push((place, block));
+                continue;
+            }
+            self.moved.insert(index);
+            let was_empty = self.spare.insert(index);
+            header.spare = match header.spare {
+                spare if spare.is_empty() => index..index + 1,
+                spare => spare.start.min(index)..spare.end.max(index + 1),
+            };
+            if block.is_some() || !was_empty {
+                blocks.push((place.other(), block));
+            }
+        }
+        Ok(StoredWrite { header, blocks, is_deletion })
+    }
+
+    /// The write that makes the transaction's file the committed one.
+    fn committing(
+        &mut self,
+        stored: &StoredDatabase,
+        length: u64,
+        is_deletion: bool,
+    ) -> Result<StoredWrite, Error> {
+        let mut header =
+            Header { spare: stored.header.spare.clone(), ..stored.header.settled(length) };
+        let mut blocks = PlacedBlocks::new();
+        for (index, block) in self.draft.split_off(0) {
+            let place = stored.place_of(index)?;
+            blocks.push((if self.moved.contains(index) { place.other() } else { place }, block));
+        }
+        for (number, moved) in self.moved.maps() {
+            let mut map = stored.with_block(StoredPlace::Map(number), PlainBlock::copy_of)?;
+            map.iter_mut().zip(moved).for_each(|(bits, moved)| *bits ^= moved);
+            blocks.push((StoredPlace::Map(number), PlainBlock::unless_zero(&map)));
+            header.maps = header.maps.max(number + 1);
+        }
+        Ok(StoredWrite { header, blocks, is_deletion })
+    }
+}
+
+/// For a writer: a block of the committed file, or one that it has appended and sent ahead.
+fn in_own_place<T>(
+    stored: &StoredDatabase,
+    index: u64,
+    take: impl FnOnce(&[u8]) -> T,
+) -> Result<T, Error> {
+    match index < stored.header.blocks {
+        true => stored.with_block(stored.place_of(index)?, take),
+        false => Ok(take(&[0; BLOCK])),
+    }
 }

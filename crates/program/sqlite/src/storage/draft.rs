@@ -1,7 +1,10 @@
-//! A transaction's changes to a database, until they go to the volume.
+//! Changes to a file, until they go to the volume.
 
 use super::block::{BLOCK, PlainBlock};
 use std::collections::BTreeMap;
+
+/// Its key, and its share of the sealing.
+pub const MOST_BYTES_BESIDE_A_BLOCK: usize = 512;
 
 /// Blocks by their index. `None` is a block of zeros.
 pub type BlockMap = BTreeMap<u64, Option<PlainBlock>>;
@@ -10,12 +13,8 @@ pub type BlockMap = BTreeMap<u64, Option<PlainBlock>>;
 #[derive(Default)]
 pub struct UncommittedBlocks {
     blocks: BlockMap,
-    /// The sum of those that are not zeros.
-    bytes: usize,
-}
-
-pub fn bytes_of<'a>(blocks: impl IntoIterator<Item = &'a Option<PlainBlock>>) -> usize {
-    blocks.into_iter().flatten().count() * BLOCK
+    /// How many are not zeros.
+    filled: usize,
 }
 
 impl UncommittedBlocks {
@@ -23,8 +22,9 @@ impl UncommittedBlocks {
         self.blocks.is_empty()
     }
 
-    pub fn bytes(&self) -> usize {
-        self.bytes
+    /// The most that they take in memory, or in a write.
+    pub fn weight(&self) -> usize {
+        self.filled * BLOCK + self.blocks.len() * MOST_BYTES_BESIDE_A_BLOCK
     }
 
     pub fn get(&self, index: u64) -> Option<&[u8]> {
@@ -32,29 +32,18 @@ impl UncommittedBlocks {
     }
 
     pub fn insert(&mut self, index: u64, block: Option<PlainBlock>) {
-        self.bytes += bytes_of([&block]);
-        self.bytes -= bytes_of(&self.blocks.insert(index, block));
+        self.filled += usize::from(block.is_some());
+        self.filled -= usize::from(self.blocks.insert(index, block).flatten().is_some());
     }
 
     pub fn remove(&mut self, index: u64) {
-        self.bytes -= bytes_of(&self.blocks.remove(&index));
-    }
-
-    pub fn indexes(&self) -> impl DoubleEndedIterator<Item = u64> {
-        self.blocks.keys().copied()
-    }
-
-    pub fn take(&mut self, indexes: &[u64]) -> BlockMap {
-        let taken: BlockMap =
-            indexes.iter().filter_map(|it| self.blocks.remove_entry(it)).collect();
-        self.bytes -= bytes_of(taken.values());
-        taken
+        self.filled -= usize::from(self.blocks.remove(&index).flatten().is_some());
     }
 
     /// Takes out the blocks from `first` on.
     pub fn split_off(&mut self, first: u64) -> BlockMap {
         let taken = self.blocks.split_off(&first);
-        self.bytes -= bytes_of(taken.values());
+        self.filled -= taken.values().flatten().count();
         taken
     }
 }

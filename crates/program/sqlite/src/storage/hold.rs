@@ -2,8 +2,9 @@
 
 use super::contents::FileContents;
 use super::namespace::Namespace;
+use super::outbox::Ack;
 use super::provenance::{Known, Provenance, ReviewProgress};
-use super::shared::{Ack, SharedDatabase};
+use super::shared::SharedDatabase;
 use super::stamp::WriterStamp;
 use crate::patience::Patience;
 use crate::queue::GrantedTurn;
@@ -93,7 +94,7 @@ impl Hold {
 
     /// Succeeds once the mesh has confirmed this instance, and acked every write so far.
     pub fn confirmation(&mut self) -> Pending<()> {
-        self.last_ack.take().unwrap_or_else(|| self.shared.volume.read(|_| ()))
+        self.last_ack.take().unwrap_or_else(|| self.shared.volume.confirm())
     }
 
     /// Waits for a confirmation, unless this call has had one for its snapshot.
@@ -154,7 +155,7 @@ impl Hold {
     }
 
     fn check_newest(&self) -> Result<(), LockRefusal> {
-        let is_newest = self.contents.as_ref().is_some_and(|it| it.snapshot.is_newest());
+        let is_newest = self.contents.as_ref().is_some_and(FileContents::is_newest);
         if is_newest { Ok(()) } else { Err(LockRefusal::Outdated) }
     }
 
@@ -170,6 +171,15 @@ impl Hold {
 
     pub fn contents(&self) -> Option<&FileContents> {
         self.contents.as_ref()
+    }
+
+    pub fn volume(&self) -> &Volume {
+        &self.shared.volume
+    }
+
+    pub fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<(), Error> {
+        let only_deletes = self.only_deletes == Some(true);
+        self.contents_to_change()?.write(offset, bytes, only_deletes)
     }
 
     pub fn contents_to_change(&mut self) -> Result<&mut FileContents, Error> {

@@ -1,7 +1,8 @@
 //! The databases of one volume: which exist, and which are open.
 
+use super::outbox::Outbox;
 use super::shared::SharedDatabase;
-use super::stored::{DatabaseKeys, with_uncommitted_blocks};
+use super::stored::{DatabaseKeys, with_strays};
 use crate::mutex::lock;
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, Weak};
@@ -27,11 +28,9 @@ impl Namespace {
         }
         let new = Arc::new(Self { volume: volume.clone(), open: Mutex::default() });
         // No transaction is open, so these are what an earlier launch had sent ahead when it died.
-        for (mut keys, header) in
-            volume.read_unconfirmed(with_uncommitted_blocks).unwrap_or_default()
-        {
+        for keys in volume.read_unconfirmed(with_strays).flatten().unwrap_or_default() {
             // Later writes are ordered after it. If it fails, that database's next writer tries again.
-            drop(volume.transact_reserved(|tx| keys.delete_uncommitted(tx, header)));
+            let _ = Outbox::new(volume, &keys).sweep_all();
         }
         all.push(Arc::downgrade(&new));
         Ok(new)
@@ -60,12 +59,13 @@ impl Namespace {
         if all.get(name).is_some_and(|shared| shared.strong_count() > 0) {
             return Err(Error::BadRequest("a connection has the database open".into()));
         }
-        let deleted = self.volume.transact_reserved(|tx| DatabaseKeys::new(name).delete_all(tx));
+        self.volume.check_alive()?;
+        let deleted = Outbox::new(&self.volume, &DatabaseKeys::new(name)).delete_database();
         drop(all);
         // Whether there was anything to delete is not confirmed, so the flag must not show it.
-        deleted.wait().map_err(|error| match error {
-            Error::Unavailable(_) => Error::InDoubt(Box::new(error)),
-            error => error,
+        self.volume.confirm().wait().and(deleted).map_err(|error| match error {
+            Error::InDoubt(_) | Error::BadRequest(_) => error,
+            error => Error::InDoubt(Box::new(error)),
         })
     }
 }

@@ -1,13 +1,14 @@
-//! Reading a result, which the call has already copied out.
+//! Reading a result, a batch of rows at a time.
 
 use super::FromSql;
-use crate::{Output, Result, SqlErrorKind, ValueRef};
+use crate::{Error, MoreRows, Output, Result, SqlErrorKind, Streamed, ValueRef};
 
 /// A query's rows, one after another.
 #[derive(Debug)]
 pub struct Rows {
     row: Row,
     given: usize,
+    more: Option<MoreRows>,
 }
 
 /// One row of a result.
@@ -37,29 +38,41 @@ impl RowIndex for &str {
 
 impl From<Output> for Rows {
     fn from(output: Output) -> Self {
-        Self { row: Row { output, at: 0 }, given: 0 }
+        (output, None).into()
+    }
+}
+
+impl From<Streamed> for Rows {
+    fn from((output, more): Streamed) -> Self {
+        Self { row: Row { output, at: 0 }, given: 0, more }
     }
 }
 
 impl Rows {
-    /// The next row. It cannot fail, and gives a `Result` only as rusqlite's does.
+    /// The next row. Past the first 1 MiB of rows it can fail, as [`MoreRows::fetch`] does.
     #[expect(clippy::should_implement_trait, reason = "a row borrows from this")]
     pub fn next(&mut self) -> Result<Option<&Row>> {
-        Ok(self.advance())
+        if self.given == self.row.output.values.len() {
+            let Some(rows) = self.more.as_ref().map_or(Ok(None), MoreRows::fetch)? else {
+                return Ok(None);
+            };
+            (self.row.output.values, self.given) = (rows, 0);
+        }
+        (self.row.at, self.given) = (self.given, self.given + 1);
+        Ok(Some(&self.row))
     }
 
-    /// What `convert` makes of each remaining row.
-    pub fn mapped<T, E>(
+    /// What `convert` makes of each remaining row. An error of the query's is the last item.
+    pub fn mapped<T, E: From<Error>>(
         mut self,
         mut convert: impl FnMut(&Row) -> Result<T, E>,
     ) -> impl Iterator<Item = Result<T, E>> {
-        std::iter::from_fn(move || self.advance().map(&mut convert))
-    }
-
-    fn advance(&mut self) -> Option<&Row> {
-        (self.given < self.row.output.values.len()).then(|| {
-            (self.row.at, self.given) = (self.given, self.given + 1);
-            &self.row
+        std::iter::from_fn(move || match self.next() {
+            Ok(row) => row.map(&mut convert),
+            Err(error) => {
+                self.more = None;
+                Some(Err(error.into()))
+            }
         })
     }
 }

@@ -38,7 +38,7 @@ impl Connection {
         params: P,
         convert: F,
     ) -> Result<T> {
-        first_row(self.output(sql, params)?, convert)
+        first_row(self.rows(sql, params)?, convert)
     }
 
     /// What `convert` makes of the only row.
@@ -52,7 +52,7 @@ impl Connection {
             output if output.values.len() > 1 => {
                 Err(SqlErrorKind::ManyRows.because("the query gave more than one row"))
             }
-            output => first_row(output, convert),
+            output => first_row(output.into(), convert),
         }
     }
 
@@ -101,17 +101,17 @@ impl Connection {
         self.define_collation(name, Some(Box::new(collation)))
     }
 
+    fn rows(&self, sql: &str, params: impl Params) -> Result<Rows> {
+        params.with_values(sql, |values| self.stream(sql, values)).map(Rows::from)
+    }
+
     fn output(&self, sql: &str, params: impl Params) -> Result<Output> {
         params.with_values(sql, |values| self.run(sql, values))
     }
 }
 
-fn first_row<T>(output: Output, convert: impl FnOnce(&Row) -> Result<T>) -> Result<T> {
-    convert(
-        Rows::from(output)
-            .next()?
-            .ok_or_else(|| SqlErrorKind::NoRows.because("the query gave no row"))?,
-    )
+fn first_row<T>(mut rows: Rows, convert: impl FnOnce(&Row) -> Result<T>) -> Result<T> {
+    convert(rows.next()?.ok_or_else(|| SqlErrorKind::NoRows.because("the query gave no row"))?)
 }
 
 /// A statement's text, with its connection. It holds nothing open between its runs.
@@ -137,9 +137,9 @@ impl Statement<'_> {
         }
     }
 
-    /// Runs it to its end, and gives all of its rows.
+    /// Runs it, and gives its rows as [`Connection::stream`] does.
     pub fn query(&mut self, params: impl Params) -> Result<Rows> {
-        self.connection.output(&self.sql, params).map(Rows::from)
+        self.connection.rows(&self.sql, params)
     }
 
     /// What `convert` makes of each row.

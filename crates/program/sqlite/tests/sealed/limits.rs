@@ -12,16 +12,16 @@ fn assert_full(db: &Connection, sql: &str, what: &str) {
 }
 
 #[test]
-fn a_transaction_or_a_database_that_is_too_large_is_refused_and_the_connection_goes_on() {
+fn a_transaction_that_the_volume_cannot_hold_is_refused_and_the_connection_goes_on() {
     let launch = Launch::new();
     let db = &launch.db;
     db.execute_batch("DROP TABLE t; CREATE TABLE t (v)").unwrap();
     let empty = launch.stored().len();
     assert_full(db, &fill(1_000_000, MIB), "over the limit");
     assert_eq!(launch.stored().len(), empty);
-    // What a transaction appends has no limit of its own, unlike what it overwrites.
+    // The pages that a large transaction overwrites take room twice until its commit.
     db.execute_batch(&fill(240, MIB)).unwrap();
-    assert_full(db, "UPDATE t SET v = randomblob(length(v))", "transaction");
+    assert_full(db, "UPDATE t SET v = randomblob(length(v))", "volume");
     // The volume's other keys count too.
     for key in 0..10 {
         launch.volume.put([key], vec![1; MIB]).wait().unwrap();
@@ -31,7 +31,7 @@ fn a_transaction_or_a_database_that_is_too_large_is_refused_and_the_connection_g
 
     // Deleting is never too large, since freed pages are not stored.
     db.execute_batch(&format!("DELETE FROM t; {}", fill(10, MIB))).unwrap();
-    let clone = launch.take_over();
+    let clone = Launch::on(launch.mesh, launch.disk, PATIENT).db;
     assert_eq!(one::<i64>(&clone, "SELECT count(*) FROM t"), 10);
     assert_intact(&clone);
 }
@@ -152,7 +152,7 @@ fn freed_pages_that_are_used_again_do_not_count_and_nobody_sees_them_before_the_
     // Its snapshot is from the middle of the transaction that was rolled back.
     other.execute_batch(&fill(64, MIB)).unwrap();
     assert!(one::<bool>(&other, "SELECT v = zeroblob(5000) FROM b"));
-    let successor = launch.mesh.open("v", &launch.disk.snapshot()).unwrap();
+    let successor = launch.mesh.open("v", &launch.disk).unwrap();
     let db = tallyguard_sqlite::open(successor.pipelined(), NAME).unwrap();
     assert_emptied(&db);
     assert!(successor.pipelined().usage().wait().unwrap().bytes < MIB as _);

@@ -6,6 +6,7 @@ mod closures;
 mod commits;
 mod connections;
 mod crashes;
+mod cursors;
 mod failures;
 mod fencing;
 mod futures;

@@ -2,14 +2,18 @@
 //!
 //! What this returns is not confirmed. It notes in a [`Trace`] what the gate has to know.
 
+mod paused;
+
 use crate::code;
 use crate::nesting::{Nesting, Outlook};
 use crate::queue::GrantedTurn;
-use crate::raw::{Database, KeptStatement, RawStatement};
+use crate::raw::{Database, KeptStatement, RawStatement, Stepped};
+use crate::remainder::BATCH_BYTES;
 use crate::review::IndexReview;
 use crate::text::{self, StatementKind};
 use crate::whole::whole_or_not_at_all;
 use crate::{ConnectionOptions, Error, Output, Result, SqlErrorKind, ValueRef};
+use paused::PausedQuery;
 use std::rc::Rc;
 
 /// How many prepared statements a connection keeps.
@@ -23,6 +27,9 @@ pub struct SqlSession {
     review: IndexReview,
     /// The next step can run before the review has checked anything.
     pub needs_no_index: bool,
+    /// The next statement, if it is a query, gives only its first batch of rows.
+    pub may_pause: bool,
+    paused: Option<PausedQuery>,
     /// The closure in progress, by its number, which has the connection's turn.
     pub closure: Option<(u64, GrantedTurn)>,
     pub trace: Trace,
@@ -71,6 +78,8 @@ impl SqlSession {
             transaction,
             review,
             needs_no_index: false,
+            may_pause: false,
+            paused: None,
             closure: None,
             trace,
             failed_commit: None,
@@ -286,7 +295,9 @@ impl SqlSession {
             (true, true) => Ok(()),
             (false, false) => {
                 // No snapshot may be left for the next statement.
-                self.db.roll_back();
+                if self.paused.is_none() {
+                    self.db.roll_back();
+                }
                 self.transaction = TransactionState::default();
                 Ok(())
             }
@@ -298,6 +309,7 @@ impl SqlSession {
     }
 
     fn after_error(&mut self, kind: &StatementKind, error: Error, is_fatal: bool) -> Error {
+        self.abort_paused();
         // These fail for the state of the connection or of the lock, and for no data.
         let is_about_state =
             matches!(kind, StatementKind::Begin | StatementKind::Commit | StatementKind::Rollback)
@@ -406,6 +418,7 @@ impl SqlSession {
 
     /// Rolls back whatever is open, and frees the lock.
     pub fn end(&mut self) {
+        self.abort_paused();
         self.db.roll_back();
         let context = self.db.context();
         let _of_the_rollback = (context.take_failure(), context.take_reason());
@@ -450,6 +463,11 @@ impl SqlSession {
         match *kind == StatementKind::Write && self.options.for_untrusted_sql {
             true => {
                 whole_or_not_at_all(&self.db, || statement.run(parameters, rows, max_size, true))?
+            }
+            false if self.may_pause && *kind == StatementKind::Query => {
+                if statement.start(parameters, rows, max_size, BATCH_BYTES)? == Stepped::Paused {
+                    self.paused = Some(PausedQuery::new(KeptStatement(statement.clone())));
+                }
             }
             false => statement.run(parameters, rows, max_size, false)?,
         }

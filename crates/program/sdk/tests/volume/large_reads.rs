@@ -1,0 +1,278 @@
+//! The calls of a volume whose data is in segments, on a disk whose reads can be held up or failed.
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, Condvar, Mutex};
+use std::task::{Context, Waker};
+use std::thread;
+use std::time::Duration;
+use tallyguard_sdk::limits::MAX_BORROWED;
+use tallyguard_sdk::protocol::Hash;
+use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
+use tallyguard_sdk::{
+    Code, Completion, Disk, DiskOp, Error, FileName, KeyRange, Options, Pairs, ScanPage,
+    SpillLimits, Volume, blocking,
+};
+
+/// What the disk does to the reads of calls. Those of merges and the scrub always pass.
+#[derive(Default)]
+struct Reads {
+    are_held: bool,
+    failure: Option<ErrorKind>,
+    begun: usize,
+}
+
+#[derive(Clone, Default)]
+struct TrickyDisk(MemoryDisk, Arc<(Mutex<Reads>, Condvar)>);
+
+impl TrickyDisk {
+    fn change<T>(&self, change: impl FnOnce(&mut Reads) -> T) -> T {
+        let result = change(&mut self.1.0.lock().unwrap());
+        self.1.1.notify_all();
+        result
+    }
+
+    fn hold(&self) {
+        self.change(|reads| (reads.are_held, reads.begun) = (true, 0));
+    }
+
+    fn wait_for(&self, begun: usize) {
+        drop(self.1.1.wait_while(self.1.0.lock().unwrap(), |reads| reads.begun < begun));
+    }
+}
+
+impl Disk for TrickyDisk {
+    fn submit(&self, op: DiskOp, done: Completion) {
+        self.0.submit(op, done);
+    }
+
+    fn read_block(
+        &self,
+        file: FileName,
+        offset: u32,
+        length: u32,
+        hash: Hash,
+    ) -> io::Result<Vec<u8>> {
+        if thread::current().name() != Some("volume-merge") {
+            self.change(|reads| reads.begun += 1);
+            let reads =
+                self.1.1.wait_while(self.1.0.lock().unwrap(), |reads| reads.are_held).unwrap();
+            reads.failure.map_or(Ok(()), Err)?;
+        }
+        self.0.read_block(file, offset, length, hash)
+    }
+}
+
+fn open(mesh: &MemoryMesh, disk: &TrickyDisk, cache_bytes: usize) -> blocking::Volume {
+    let (timeout, spills) = (Duration::from_secs(600), SpillLimits::scaled_to(8 << 10));
+    let options = Options { timeout, spills, cache_bytes, ..Options::default() };
+    blocking::Volume::open(mesh.launch("v"), disk.clone(), mesh.link(), options).unwrap()
+}
+
+/// A launch with an empty cache, whose keys `a` to `d` are in segments and have the value `old`.
+fn spilled(cache_bytes: usize) -> (MemoryMesh, TrickyDisk, Volume) {
+    let (mesh, disk) = (MemoryMesh::new(0), TrickyDisk::default());
+    let first = open(&mesh, &disk, 0);
+    ["a", "b", "c", "d"].iter().for_each(|key| _ = first.put(key, "old").unwrap());
+    (0..40).for_each(|key| _ = first.put(format!("z{key}"), [0; 1000]).unwrap());
+    first.close().unwrap();
+    let volume = open(&mesh, &disk, cache_bytes).pipelined().clone();
+    (mesh, disk, volume)
+}
+
+fn pairs<'a>(found: impl Iterator<Item = (&'a [u8], &'a [u8])>) -> Pairs {
+    found.map(|(key, value)| (key.to_vec(), value.to_vec())).collect()
+}
+
+fn in_pages(range: &KeyRange, mut page: impl FnMut(KeyRange) -> ScanPage) -> Pairs {
+    let (mut rest, mut all) = (Some(range.clone()), Pairs::new());
+    while let Some(page) = rest.map(&mut page) {
+        assert!(page.iter().count() == 7 || page.rest().is_none());
+        all.extend(pairs(page.iter()));
+        rest = page.rest();
+    }
+    all
+}
+
+#[test]
+fn every_call_agrees_with_a_map_while_the_volume_spills_and_merges() {
+    let (mesh, disk, mut random) =
+        (MemoryMesh::new(0), TrickyDisk::default(), StdRng::seed_from_u64(1));
+    let (blocking, mut model) = (open(&mesh, &disk, 20_000), BTreeMap::new());
+    let volume = blocking.pipelined();
+    for round in 0..300_u32 {
+        let mut key = || format!("{:03}", random.random_range(0..900)).into_bytes();
+        let (probe, prefix) = (key(), key()[..1 + round as usize % 2].to_vec());
+        let change =
+            |at: usize| (key(), (!at.is_multiple_of(4)).then(|| vec![round as u8; at * at]));
+        let changes = Vec::from_iter((0..12).map(change));
+        for (key, value) in changes.clone() {
+            model.remove(&key);
+            model.extend(value.map(|value| (key, value)));
+        }
+        let (range, value) = (KeyRange::prefix(&prefix), model.get(&probe).cloned());
+        let expected =
+            pairs(model.iter().filter(|it| range.contains(it.0)).map(|(k, v)| (&k[..], &v[..])));
+        let written = match round % 2 {
+            0 => volume.transact(|tx| {
+                changes.iter().try_for_each(|(key, it)| {
+                    it.as_ref().map(|it| tx.put(key, it)).unwrap_or_else(|| tx.delete(key))
+                })?;
+                assert_eq!((tx.get(&probe), tx.get(&probe)), (value.as_deref(), value.as_deref()));
+                assert_eq!(pairs(tx.scan(&prefix)), expected);
+                assert_eq!(in_pages(&range, |it| tx.scan_page(it, 7).unwrap()), expected);
+                Ok::<_, Error>(())
+            }),
+            _ => volume.transact_unlocked(|tx| {
+                changes.iter().try_for_each(|(key, it)| {
+                    it.as_ref().map(|it| tx.put(key, it)).unwrap_or_else(|| tx.delete(key))
+                })?;
+                assert_eq!(tx.get(&probe)?, value.as_deref());
+                assert_eq!(in_pages(&range, |it| tx.scan_page(it, 7).unwrap()), expected);
+                Ok(())
+            }),
+        };
+        assert_eq!(
+            (volume.get(&probe).wait(), blocking.get(&probe)),
+            (Ok(value.clone()), Ok(value))
+        );
+        assert_eq!(volume.scan(&prefix).wait().unwrap(), expected);
+        assert_eq!(blocking.scan(&prefix).unwrap(), expected);
+        assert_eq!(pairs(volume.scan_whole(range.clone()).wait().unwrap().iter()), expected);
+        assert_eq!(in_pages(&range, |it| volume.scan_page(it, 7).wait().unwrap()), expected);
+        assert_eq!(blocking.read(|view| pairs(view.scan(&prefix))).unwrap(), expected);
+        written.wait().unwrap();
+    }
+    assert!(disk.change(|reads| reads.begun) > 1000);
+}
+
+#[test]
+fn a_miss_holds_up_no_ack_and_no_caller_and_shows_the_state_at_its_call() {
+    let (_mesh, disk, volume) = spilled(0);
+    disk.hold();
+    let (mut got, scanned) = (volume.get("a"), volume.scan("b"));
+    thread::scope(|scope| {
+        let reader = scope.spawn(|| volume.read(|view| view.get("c").map(<[u8]>::to_vec)).wait());
+        disk.wait_for(3);
+        ["a", "b", "c"].iter().for_each(|key| _ = volume.put(key, "new").wait().unwrap());
+        assert!(
+            std::pin::Pin::new(&mut got).poll(&mut Context::from_waker(Waker::noop())).is_pending()
+        );
+        assert!(!got.watch().has_ended(Waker::noop()));
+
+        let earlier = volume.put("e", "new");
+        let writer = scope.spawn(|| {
+            volume.transact(|tx| tx.put("f", [tx.get("d").unwrap(), b"!"].concat())).wait()
+        });
+        disk.wait_for(4);
+        earlier.wait().unwrap();
+        assert_eq!(volume.get("a").wait(), Ok(Some(b"new".into())));
+        disk.change(|reads| reads.are_held = false);
+        assert_eq!(reader.join().unwrap(), Ok(Some(b"old".into())));
+        writer.join().unwrap().unwrap();
+    });
+    assert_eq!(got.wait(), Ok(Some(b"old".into())));
+    assert_eq!(scanned.wait(), Ok(vec![(b"b".into(), b"old".into())]));
+}
+
+#[test]
+fn a_failed_read_fails_its_call_whatever_the_closure_does_and_the_volume_goes_on() {
+    let (_mesh, disk, volume) = spilled(0);
+    for (kind, code) in [
+        (ErrorKind::NotFound, Code::Corrupt),
+        (ErrorKind::Other, Code::Io),
+        (ErrorKind::TimedOut, Code::Unavailable),
+    ] {
+        disk.change(|reads| reads.failure = Some(kind));
+        let goes_on = |tx: &mut tallyguard_sdk::Transaction| tx.put("a", "absent");
+        let failures = [
+            volume.get("a").wait().map(drop),
+            volume.scan("a").wait().map(drop),
+            volume.scan_page(KeyRange::default(), 1).wait().map(drop),
+            volume.read(|view| assert!(view.get("a").is_some())).wait(),
+            volume.read(|view| assert_eq!(view.scan("a").count(), 1)).wait(),
+            volume.read(|view| drop(view.cursor(KeyRange::default()).next())).wait(),
+            volume.transact(|tx| (tx.try_get("a").is_err(), goes_on(tx)).1).wait().map(drop),
+            volume
+                .transact(|tx| {
+                    (catch_unwind(AssertUnwindSafe(|| tx.get("a").is_none())), goes_on(tx)).1
+                })
+                .wait()
+                .map(drop),
+            volume
+                .transact_unlocked(|tx| (tx.get("a").is_err(), tx.put("a", "absent")).1)
+                .wait()
+                .map(drop),
+        ];
+        for (at, failure) in failures.into_iter().enumerate() {
+            assert_eq!(
+                failure.map_err(|it| (it.code(), it.is_fatal(), it.in_doubt())),
+                Err((code, false, false)),
+                "{at}"
+            );
+        }
+        disk.change(|reads| reads.failure = None);
+        assert_eq!(volume.get("a").wait(), Ok(Some(b"old".into())));
+    }
+    // A later success would say that this write was acked.
+    disk.change(|reads| reads.failure = Some(ErrorKind::Other));
+    drop(volume.transact(|tx| tx.put("b", [tx.get("a").unwrap(), b"!"].concat())));
+    assert_eq!(volume.usage().wait(), Err(Error::DroppedWrite));
+}
+
+#[test]
+fn a_file_that_goes_after_the_calls_confirmation_raises_no_alarm_if_a_successor_has_the_volume() {
+    let (mesh, disk, volume) = spilled(0);
+    disk.hold();
+    let got = volume.get("a");
+    thread::scope(|scope| {
+        let reader = scope.spawn(|| volume.read(|view| view.get("a").is_some()).wait());
+        disk.wait_for(2);
+        volume.usage().wait().unwrap();
+        let _successor = open(&mesh, &TrickyDisk(disk.0.clone(), Arc::default()), 0);
+        disk.change(|reads| (reads.are_held, reads.failure) = (false, Some(ErrorKind::NotFound)));
+        assert_eq!((reader.join().unwrap(), got.wait()), (Err(Error::Fenced), Err(Error::Fenced)));
+    });
+}
+
+#[test]
+fn a_prefetched_key_needs_no_disk_and_the_instances_end_takes_every_snapshot_with_it() {
+    let (_mesh, disk, volume) = spilled(1 << 20);
+    // Its runs stay as they are, whatever is merged meanwhile.
+    let snapshot = volume.snapshot().unwrap();
+    let is_cached = |()| {
+        disk.change(|reads| reads.failure = None);
+        volume.prefetch(["a", "z7"]).wait();
+        disk.change(|reads| reads.failure = Some(ErrorKind::Other));
+        volume.read(|view| view.get("a").and(view.get("z7")).is_some()).wait() == Ok(true)
+    };
+    // A merge that lands between the two brings new blocks.
+    assert!(std::iter::repeat_n((), 100).any(is_cached));
+    assert_eq!(volume.get("z20").wait().unwrap_err().code(), Code::Io);
+    disk.change(|reads| reads.failure = None);
+    assert_eq!(snapshot.get(b"a").unwrap().as_deref(), Some(&b"old"[..]));
+    volume.close().wait().unwrap();
+    assert_eq!(snapshot.get(b"a").unwrap_err(), Error::Closed);
+}
+
+#[test]
+fn a_closure_cannot_call_its_volume_and_borrows_a_bounded_amount() {
+    let (_mesh, _disk, volume) = spilled(1 << 20);
+    let calls = || {
+        [volume.get("a").wait().map(drop), volume.transact(|tx| tx.put("a", "")).wait().map(drop)]
+    };
+    let from_a_transaction = volume.transact(|_| Ok::<_, Error>(calls())).wait().unwrap().value;
+    for call in [volume.read(|_| calls()).wait().unwrap(), from_a_transaction].concat() {
+        assert_eq!(call.unwrap_err().code(), Code::BadRequest);
+    }
+    let times = MAX_BORROWED / 1000;
+    assert_eq!(
+        volume.read(|view| (0..2 * times).all(|_| view.get("z0").is_some())).wait(),
+        Ok(true)
+    );
+    let scans = volume.read(|view| (0..times / 39).map(|_| view.scan("z").count()).sum::<usize>());
+    assert_eq!(scans.wait().unwrap_err().code(), Code::TooLarge);
+}

@@ -1,0 +1,176 @@
+//! Transactions that outgrow every buffer, on a volume that spills, beside a plain SQLite.
+
+use crate::{Connection, open};
+use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
+use tallyguard_sdk::{Options, SpillLimits, Volume, blocking};
+
+const CONTENTS: &str =
+    "SELECT count(*) || ':' || total(k * (length(v) + unicode(v) + unicode(substr(v, -1)))) FROM t";
+/// So that SQLite writes pages long before the commit.
+const SMALL_CACHE: &str = "PRAGMA cache_size = 5; PRAGMA temp.cache_size = 5";
+
+struct Rig {
+    mesh: MemoryMesh,
+    disk: MemoryDisk,
+    volume: Volume,
+    db: Connection,
+}
+
+impl Rig {
+    fn launch(mesh: MemoryMesh, disk: MemoryDisk) -> Self {
+        let (timeout, spills) =
+            (std::time::Duration::from_secs(600), SpillLimits::scaled_to(256 << 10));
+        let options = Options { timeout, spills, cache_bytes: 256 << 10, ..Options::default() };
+        let volume = blocking::Volume::open(mesh.launch("v"), disk.clone(), mesh.link(), options);
+        let volume = volume.unwrap().pipelined().clone();
+        let db = open(&volume, "db").unwrap();
+        db.execute_batch(SMALL_CACHE).unwrap();
+        Self { mesh, disk, volume, db }
+    }
+
+    /// Whatever this launch has sent ahead is acked, and it gets no chance to sweep that.
+    fn crash(self) -> Self {
+        self.volume.close().wait().unwrap();
+        Self::launch(self.mesh, self.disk)
+    }
+
+    /// Each stored block is one of the file's, in one place, and no temporary file is left.
+    fn assert_no_strays(&self) {
+        let pages: i64 = self
+            .db
+            .query_one(
+                "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size",
+                [],
+                |it| it.get(0),
+            )
+            .unwrap();
+        let mut indexes = Vec::new();
+        for (key, _) in self.volume.scan("").wait().unwrap() {
+            match key.strip_prefix(b"sqlite/db\0").expect("a temporary file is left") {
+                [] | [0xfe, _, _, _, _] => {}
+                index => indexes.push(u32::from_be_bytes(*index.last_chunk().unwrap())),
+            }
+        }
+        indexes.sort();
+        assert!(indexes.is_sorted_by(|a, b| a < b), "a block is in both places");
+        assert!(indexes.last().is_none_or(|last| i64::from(*last) * 4096 < pages));
+    }
+}
+
+fn contents(db: &Connection) -> String {
+    db.query_one(CONTENTS, [], |row| row.get(0)).unwrap()
+}
+
+fn statement(below: &mut impl FnMut(u64) -> u64) -> String {
+    let (step, letter, length) = (1 + below(6), 65 + below(26), [20, 300, 6000][below(3) as usize]);
+    let value = format!("printf('%.*c', {length} + k % 50, char({letter}))");
+    match below(8) {
+        0..3 => format!(
+            "WITH RECURSIVE n (k) AS (SELECT {} UNION ALL SELECT k + {step} FROM n LIMIT {})
+             REPLACE INTO t SELECT k, {value} FROM n",
+            below(1500),
+            1 + below(200_000 / (length + 300))
+        ),
+        3 | 4 => {
+            format!("UPDATE t SET v = {value} WHERE k % {step} = 0 AND length(v) > {}", length / 4)
+        }
+        5 => format!("DELETE FROM t WHERE k % {step} = 0"),
+        6 => "UPDATE t SET v = lower(v) WHERE k IN (SELECT k FROM t ORDER BY v || k LIMIT 300)"
+            .into(),
+        _ => format!("DELETE FROM t WHERE k > {}", below(1500)),
+    }
+}
+
+#[test]
+fn large_transactions_commit_whole_or_not_at_all_and_leave_nothing_over() {
+    let settings =
+        ["", "PRAGMA auto_vacuum = FULL", "PRAGMA page_size = 1024", "PRAGMA page_size = 16384"];
+    let (mut has_moved, mut has_overflowed) = (false, false);
+    for (seed, setting) in (1..).zip(settings) {
+        let mut random: u64 = seed * 7919;
+        let mut below = |limit: u64| {
+            random = random * 48271 % 0x7fff_ffff;
+            random % limit
+        };
+        let mut rig = Rig::launch(MemoryMesh::new(1), MemoryDisk::default());
+        let plain = rusqlite::Connection::open_in_memory().unwrap();
+        let expected = || plain.query_row(CONTENTS, [], |row| row.get::<_, String>(0)).unwrap();
+        let both = |rig: &Rig, sql: &str| {
+            rig.db.execute_batch(sql).unwrap_or_else(|error| panic!("{sql}: {error}"));
+            plain.execute_batch(sql).unwrap();
+        };
+        both(
+            &rig,
+            &format!(
+                "{setting}; CREATE TABLE t (k INTEGER PRIMARY KEY, v); CREATE INDEX i ON t (substr(v, 1, 30), k)"
+            ),
+        );
+        for _ in 0..25 {
+            let mode = ["DELETE", "PERSIST", "TRUNCATE"][below(3) as usize];
+            rig.db.execute_batch(&format!("PRAGMA journal_mode = {mode}")).unwrap();
+            let (reader, before) = (open(&rig.volume, "db").unwrap(), expected());
+            reader.execute_batch("BEGIN; SELECT 1 FROM t WHERE k = 0").unwrap();
+            both(
+                &rig,
+                &format!(
+                    "BEGIN; {}; SAVEPOINT s; {}",
+                    statement(&mut below),
+                    statement(&mut below)
+                ),
+            );
+            if below(3) == 0 {
+                both(&rig, &format!("ROLLBACK TO s; {}", statement(&mut below)));
+            }
+            assert_eq!(contents(&rig.db), expected());
+            assert_eq!(contents(&open(&rig.volume, "db").unwrap()), before);
+            has_overflowed |= !rig.volume.scan("sqlite/tallyguard:").wait().unwrap().is_empty();
+            match below(8) {
+                0 => both(&rig, "ROLLBACK"),
+                1 => {
+                    plain.execute_batch("ROLLBACK").unwrap();
+                    assert_eq!(contents(&reader), before);
+                    rig = rig.crash();
+                }
+                2 => both(&rig, "COMMIT; VACUUM"),
+                _ => both(&rig, "COMMIT"),
+            }
+            assert!(rig.volume != reader.shared.volume || contents(&reader) == before);
+            assert_eq!(contents(&rig.db), expected());
+            rig.assert_no_strays();
+            has_moved |= !rig.volume.scan(b"sqlite/db\0\xff").wait().unwrap().is_empty();
+        }
+        let image = rig.db.serialize("main").unwrap();
+        rig.db.execute_batch("UPDATE t SET v = 'other'").unwrap();
+        rig.db.restore(&image).unwrap();
+        let Rig { volume, db, .. } = rig.crash();
+        assert_eq!(
+            db.query_one("PRAGMA integrity_check", [], |row| row.get(0)),
+            Ok("ok".to_string())
+        );
+        assert_eq!(contents(&db), expected());
+        drop(db);
+        crate::delete_database(&volume, "db").unwrap();
+        assert_eq!(volume.scan("").wait().unwrap(), []);
+    }
+    assert!(has_moved && has_overflowed);
+}
+
+#[test]
+fn the_next_launch_sweeps_what_a_commit_had_replaced() {
+    let rig = Rig::launch(MemoryMesh::new(1), MemoryDisk::default());
+    let fill = "CREATE TABLE t AS WITH RECURSIVE n (k) AS (SELECT 1 UNION ALL SELECT k + 1 FROM n LIMIT 200)
+        SELECT k, printf('%.3000c', 'a') AS v FROM n";
+    rig.db.execute_batch(fill).unwrap();
+    let before = rig.volume.scan("").wait().unwrap();
+    rig.db.execute_batch("UPDATE t SET v = upper(v)").unwrap();
+    let (expected, mut header) =
+        (contents(&rig.db), rig.volume.get("sqlite/db\0").wait().unwrap().unwrap());
+    // This is the state between the commit and its sweep.
+    let gone = before.iter().filter(|(key, _)| rig.volume.get(key).wait().unwrap().is_none());
+    assert!(gone.filter(|(key, block)| rig.volume.put(key, block).wait().is_ok()).count() > 150);
+    *header.last_mut().unwrap() = 250;
+    rig.volume.put("sqlite/db\0", header).wait().unwrap();
+    let rig = rig.crash();
+    assert_eq!(contents(&rig.db), expected);
+    rig.assert_no_strays();
+}
