@@ -11,6 +11,7 @@ rehearsed_path() { # MACHINE PATH
         /etc/tallyguard*) echo "$1/mesh${2#/etc/tallyguard}" ;;
         /usr/local/bin*) echo "$1${2#/usr/local/bin}" ;;
         /usr/local/lib/tallyguard*) echo "$1${2#/usr/local/lib/tallyguard}" ;;
+        /var/lib/tallyguard/store) echo "$1/store" ;;
         /var/lib/tallyguard/volumes*) echo "$1${2#/var/lib/tallyguard/volumes}" ;;
         *) echo "$2" ;;
     esac
@@ -38,6 +39,8 @@ ssh() { # MACHINE COMMAND WORDS...
         rehearsed_systemctl "$machine" "${@:3}"
         return
     fi
+    # One user plays them all.
+    if [[ $2 == runuser ]]; then set -- "$machine" "${@:6}"; fi
     for word in "${@:3}"; do words+=("$(rehearsed_path "$machine" "$word")"); done
     env -u TALLYGUARD_SIGNING_KEY TALLYGUARD_MACHINE="$machine" "$2" "${words[@]}"
 }
@@ -69,6 +72,10 @@ rehearsed_start() { # MACHINE UNIT
         # The sample has no input here, so it boots and exits.
         program@*)
             tallyguard run "$1/program" --machine "$1" --mesh "$1/mesh" --disk "$1/${2#*@}" \
+                --manifest "$1/mesh/manifests/${2#*@}.manifest" < /dev/null
+            ;;
+        standby@*)
+            tallyguard run "$1/program" --machine "$1" --mesh "$1/mesh" --standby \
                 --manifest "$1/mesh/manifests/${2#*@}.manifest" < /dev/null
             ;;
         *) start "$1" "$2" ;;

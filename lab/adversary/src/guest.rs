@@ -13,12 +13,16 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::Duration;
 use tallyguard_channel::{TlsIdentity, Trust};
-use tallyguard_dev::{LocalMesh, ProgramHost};
+use tallyguard_dev::{DEV_SPACE, LocalHost, LocalMesh, ProgramHost};
 use tallyguard_ops::manifests::{self, Release};
+use tallyguard_ops::stores::hosts::StoreHosts;
+use tallyguard_ops::stores::plan::StorePlan;
 use tallyguard_platform::{LaunchSpec, Running};
 use tallyguard_protocol::founding::Charter;
+use tallyguard_protocol::group::Copies;
 use tallyguard_protocol::ids::PublicKey;
 use tallyguard_protocol::manifest::{Role, SignedManifest};
+use tallyguard_protocol::store_settings::StoreAddresses;
 use tallyguard_sdk::HostSettings;
 
 /// How long to wait for an answer that is due. Generous, for a busy machine with two cores.
@@ -117,6 +121,22 @@ impl Guest {
             program.cell = charter.reference();
         }
         Self { manifest: mesh.signer().sign(manifest), ..self.clone() }
+    }
+
+    /// The same guest, signed anew for the mesh's first group of stores. Launch it [on](Self::on) one of those.
+    pub fn with_copies(&self, mesh: &LocalMesh) -> Result<Self> {
+        let group = StorePlan::read(&mesh.dir().path)?.latest(1)?.clone();
+        let copies = Copies { group, space: DEV_SPACE.0, store_floors: Default::default() };
+        let manifest = self.manifest.unverified().clone().with_copies(Some(copies));
+        let mut guest = Self { manifest: mesh.signer().sign(manifest), ..self.clone() };
+        let addresses = StoreHosts::of(mesh.dir())?.addresses();
+        guest.program.settings.push((StoreAddresses::SETTING, addresses.to_string()));
+        Ok(guest)
+    }
+
+    /// The same guest, on that host's machine.
+    pub fn on(&self, host: &LocalHost) -> Self {
+        Self { machine: host.host.key, ..self.clone() }
     }
 
     /// The same guest, told that its agent is at `agent`.

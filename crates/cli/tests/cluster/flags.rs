@@ -48,6 +48,7 @@ fn arguments(verb: &str) -> String {
         "manifest node" => image,
         "manifest store" => image,
         "manifest program" => format!("{image} --name kv --volume here --out manifests"),
+        "volume seed" => "--manifest manifests/here.manifest --disk .".into(),
         "stores safe-to-stop" => "host".into(),
         "volume inspect" | "volume name" | "volume homes" | "volume copies" => "here".into(),
         "volume verify" | "volume promote" => "here --disk .".into(),

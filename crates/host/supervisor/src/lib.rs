@@ -13,5 +13,6 @@ pub mod node;
 mod node_input;
 mod path_watch;
 mod restart;
+pub mod seeding;
 pub mod store;
 pub mod supervisor;

@@ -2,6 +2,7 @@
 //! scene fails unless it ends as it should.
 
 mod clones;
+mod copies;
 mod nodes;
 mod recovery;
 mod rollback;
@@ -19,13 +20,14 @@ use tallyguard_dev::LocalOptions;
 /// Plays a scene, and returns its moral.
 type Play = fn(&mut Stage) -> Result<&'static str>;
 
-const SCENES: [(&str, &str, Play); 8] = [
+const SCENES: [(&str, &str, Play); 9] = [
     ("write", "A write is acked, and outlives a crash", rollback::sealed_write),
     ("control", "With sealing alone, a rollback works", rollback::sealing_alone),
     ("limiter", "With Tallyguard, the limiter cannot be wound back", rollback::limiter),
     ("deleted-key", "A deleted key stays dead", rollback::deleted_key),
     ("clones", "Five clones, one budget", clones::five_clones),
     ("paused-owner", "A paused owner wakes up fenced", clones::paused_owner),
+    ("lost-disk", "A host destroys its disk, and the volume lives on", copies::lost_disk),
     ("old-node", "A mesh node comes back on an old disk", nodes::old_disk),
     ("recovery", "After a power cut, the hosts offer old logs", recovery::old_logs),
 ];
@@ -57,7 +59,10 @@ pub struct Step {
 /// gets each line as it happens.
 pub fn play(dir: &Path, image: &Path, narrate: &mut dyn FnMut(&str)) -> Result<Story> {
     narrate("Starting a mesh of five nodes, each a process in a stand-in enclave...");
-    let mesh = HostileMesh::found(LocalOptions::new(dir, image), Wiring::Direct)?;
+    let mesh = HostileMesh::found(
+        LocalOptions { hosts: 3, ..LocalOptions::new(dir, image) },
+        Wiring::Direct,
+    )?;
     narrate(&format!("Cell {:.16} is up. Every host below is hostile.", mesh.charters()[0].id()));
     let mut stage = Stage { mesh: &mesh, image, narrate, steps: Vec::new() };
     let scenes: Vec<Scene> = (1..).zip(SCENES).map(|(at, scene)| stage.play(at, scene)).collect();

@@ -3,6 +3,7 @@ mod homes;
 mod list;
 mod name;
 mod promote;
+mod seed;
 mod versions;
 
 use crate::args::{MachineArg, MeshArg, PlatformArg, SignerArg, TimeoutArg};
@@ -45,6 +46,7 @@ enum Verb {
     Promote(promote::Args),
     Homes(homes::Args),
     Copies(copies::Args),
+    Seed(seed::Args),
     /// Show the volume's counter, digest, owner, program and machine, with its cell's signature.
     Inspect {
         /// Its name, or its id from a node's log.
@@ -82,6 +84,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         Verb::Promote(args) => promote::run(&mesh, args, timeout, output),
         Verb::Homes(args) => homes::run(&mesh, args, output),
         Verb::Copies(args) => copies::run(&mesh, args, timeout, output),
+        Verb::Seed(args) => seed::run(&mesh, args, timeout, output),
         Verb::Inspect { name } => {
             let registered = Names::read(&mesh)?.find_volume(&name)?;
             let name = registered.as_ref().unwrap_or(&name);

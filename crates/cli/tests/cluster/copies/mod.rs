@@ -1,6 +1,7 @@
 //! Volumes with three copies, on real stores.
 
 mod losses;
+mod manual;
 mod signing;
 
 use crate::support::{Local, Mesh, Program, eventually, run};

@@ -98,3 +98,23 @@ fn a_retired_store_is_believed_by_no_cell_and_by_no_later_manifest() {
     assert_eq!(kv_on(&mesh, "ledger", 0).get("key").unwrap(), "value");
     await_copies(&mesh, "ledger", 3);
 }
+
+#[test]
+fn a_volume_that_was_launched_with_copies_too_early_can_still_be_seeded() {
+    let (mesh, manifest) = (with_hosts(3), "manifests/ledger.manifest");
+    let disk = mesh.scratch("disk");
+    mesh.kv("ledger", &disk).booted().put("key", "value");
+    sign(&mesh, "--volume ledger --copies 3 --space 1GiB").ok();
+    Program::start(&mut on_host(&mesh, "kv", "ledger", 0)).refused("missing", 5);
+
+    let seed = |disk: &str| {
+        let flags = ["--json", "--machine", "host-1", "--manifest", manifest, "--disk", disk];
+        run(mesh.command(&["volume", "seed"]).args(flags))
+    };
+    seed("manifests").fails(2, "no log");
+    assert_eq!(seed("disk").ok().json()["restart_the_store"], true);
+    mesh.local.hosts()[1].start().unwrap();
+    await_copies(&mesh, "ledger", 3);
+    assert_eq!(kv_on(&mesh, "ledger", 0).get("key").unwrap(), "value");
+    seed("disk").fails(2, "already holds");
+}
