@@ -17,6 +17,7 @@ mod rejoin;
 mod servers;
 mod session;
 pub mod signed_contents;
+mod store_links;
 mod volume;
 
 /// One decoder.
@@ -34,6 +35,8 @@ pub const TARGETS: &[Target] = &[
     session::REPLY,
     session::HELLO,
     session::WELCOME,
+    store_links::STORE_LINK,
+    store_links::HEAD_READER,
     papers::TOKEN,
     papers::MANIFEST,
     papers::ADMIN,

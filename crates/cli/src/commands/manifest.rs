@@ -26,6 +26,7 @@ pub struct Args {
 }
 
 #[derive(clap::Subcommand)]
+#[allow(clippy::large_enum_variant, reason = "there is one, for the life of the command")]
 enum Verb {
     /// Sign a tallyguard-node binary to run as a node of the cell.
     Node {

@@ -43,6 +43,7 @@ fn the_demo_plays_every_scene_to_its_right_end() {
         "deleted-key",
         "clones",
         "paused-owner",
+        "lost-disk",
         "old-node",
         "recovery",
     ];

@@ -54,7 +54,7 @@ impl CopiedVolume {
     }
 
     pub fn name(&self) -> &str {
-        &self.program().volume
+        self.program().volume.as_str()
     }
 
     pub fn born_in(&self) -> Lineage {

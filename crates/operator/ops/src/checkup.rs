@@ -2,17 +2,21 @@
 
 use crate::cell::Cell;
 use crate::files::config::Name;
-use crate::files::document::exists;
+use crate::files::document::{Document, exists};
 use crate::files::image::ImageSource;
+use crate::manifests::measure;
 use crate::manifests::node_image::{check_image, signed_image};
 use crate::records::receipts::Receipts;
 use crate::records::register::Register;
+use crate::stores::hosts::StoreHosts;
+use crate::stores::plan::{StorePlan, store_manifest_path};
 use crate::succession::founding::enrolled_seat;
 use crate::volumes::redirects::Redirects;
 use crate::{MeshDir, invalid, margin_advice};
 use anyhow::Result;
 use std::path::PathBuf;
 use tallyguard_protocol::cell::{Seat, VOTER_COUNTS, check_seats};
+use tallyguard_protocol::manifest::{Role, SignedManifest};
 use tallyguard_protocol::zone_margin::{LiveSeat, ZoneLayout};
 
 /// What `tallyguard node` would launch here.
@@ -47,6 +51,9 @@ pub fn check(mesh: &MeshDir, node: &NodeFiles) -> Result<Vec<String>> {
              cells, and with --machine, a seat in a founded one"
         )));
     }
+    if !mesh.config.hosts.is_empty() {
+        findings.push(check_stores(mesh, node));
+    }
     let machine = node.machine.as_ref().and_then(|name| mesh.machine(name).err());
     findings.extend(machine.into_iter().chain(Register::check(&mesh.path).err()).map(Err));
 
@@ -56,6 +63,27 @@ pub fn check(mesh: &MeshDir, node: &NodeFiles) -> Result<Vec<String>> {
         return Err(invalid!("{}", problems.join("\n")));
     }
     findings.into_iter().collect()
+}
+
+/// On a host, it also checks that the store could be launched.
+fn check_stores(mesh: &MeshDir, NodeFiles { machine, image, .. }: &NodeFiles) -> Result<String> {
+    let (hosts, plan) = (StoreHosts::of(mesh)?, StorePlan::read(&mesh.path)?);
+    if let ImageSource::InstalledWith(tallyguard) = image
+        && machine.as_ref().is_some_and(|it| hosts.named(it).is_ok())
+    {
+        let path = mesh.choose_path(None, &mesh.config.store.manifest);
+        let path = path.unwrap_or_else(|| store_manifest_path(&mesh.path));
+        let signed = SignedManifest::load(&path)?;
+        let manifest = signed.verify(&mesh.authority).map_err(|why| invalid!("{path:?}: {why}"))?;
+        if manifest.role != Role::Store || manifest.image != measure(tallyguard)? {
+            return Err(invalid!("{path:?} does not let {tallyguard:?} run as a store"));
+        }
+    }
+    Ok(format!(
+        "{} hosts have stores; the plan has {} groups",
+        hosts.0.len(),
+        plan.current().count()
+    ))
 }
 
 fn check_cell(mesh: &MeshDir, cell: &Cell) -> Result<String> {

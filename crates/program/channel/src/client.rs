@@ -41,7 +41,10 @@ impl AttestedServer {
     }
 }
 
-fn client_config(verifier: ServerVerifier, caller: Option<&TlsIdentity>) -> ClientConfig {
+pub(crate) fn client_config(
+    verifier: ServerVerifier,
+    caller: Option<&TlsIdentity>,
+) -> ClientConfig {
     let builder = ClientConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("ring has TLS 1.3")

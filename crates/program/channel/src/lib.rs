@@ -1,7 +1,8 @@
 //! TLS to an enclave program that its host can neither read, redirect nor impersonate.
 //!
 //! The program makes a [`ProgramChannel`], serves TLS with it, and answers requests for its quote.
-//! A client calls [`attest`] before it sends a secret. `docs/write/channel.md` is the guide.
+//! A client calls [`attest`] before it sends a secret, or has an [`AttestedService`] do so for each
+//! launch. `docs/write/channel.md` is the guide.
 //!
 //! ```no_run
 //! use std::time::Duration;
@@ -19,6 +20,7 @@ mod client;
 mod error;
 mod identity;
 mod program;
+mod service;
 mod trust;
 mod trust_files;
 mod verifier;
@@ -28,4 +30,5 @@ pub use error::ChannelError;
 pub use identity::{KeyPin, TlsIdentity};
 pub use program::{ChannelQuote, ProgramChannel, QUOTE_PATH};
 pub use rustls;
+pub use service::AttestedService;
 pub use trust::Trust;

@@ -17,6 +17,12 @@ pub enum ServerVerifier {
     /// Only for fetching the quote.
     AnyKey,
     Pinned(CertificateDer<'static>),
+    Judged(Arc<dyn CertificateJudge>),
+}
+
+pub trait CertificateJudge: std::fmt::Debug + Send + Sync {
+    /// Fails unless this is the certificate of a launch that has been attested.
+    fn judge(&self, shown: &CertificateDer) -> Result<(), String>;
 }
 
 /// Anybody may ask for the quote, so the server looks at a caller's key after the handshake.
@@ -64,7 +70,10 @@ impl ServerCertVerifier for ServerVerifier {
             Self::Pinned(pinned) if pinned != shown => {
                 Err(Error::General("this is not the launch that was attested; attest again".into()))
             }
-            _ => Ok(ServerCertVerified::assertion()),
+            Self::Judged(judge) => {
+                judge.judge(shown).map(|()| ServerCertVerified::assertion()).map_err(Error::General)
+            }
+            Self::Pinned(_) | Self::AnyKey => Ok(ServerCertVerified::assertion()),
         }
     }
 

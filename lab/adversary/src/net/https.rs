@@ -8,7 +8,7 @@ use std::time::Duration;
 use tallyguard_channel::rustls::crypto::ring::sign::any_supported_type;
 use tallyguard_channel::rustls::pki_types::{PrivateKeyDer, pem::PemObject};
 use tallyguard_channel::rustls::sign::{CertifiedKey, SingleCertAndKey};
-use tallyguard_channel::rustls::{ClientConnection, ServerConnection, StreamOwned};
+use tallyguard_channel::rustls::{ClientConfig, ClientConnection, ServerConnection, StreamOwned};
 use tallyguard_channel::{AttestedServer, TlsIdentity};
 
 /// Only a hang should reach this.
@@ -23,10 +23,14 @@ impl HttpsClient {
         server: &AttestedServer,
         caller: Option<&TlsIdentity>,
     ) -> io::Result<Self> {
+        Self::with(address, server.client_config(caller))
+    }
+
+    pub fn with(address: SocketAddr, config: ClientConfig) -> io::Result<Self> {
         let socket = TcpStream::connect(address)?;
         socket.set_nodelay(true)?;
         socket.set_read_timeout(Some(TIMEOUT))?;
-        let tls = ClientConnection::new(server.client_config(caller).into(), address.ip().into());
+        let tls = ClientConnection::new(config.into(), address.ip().into());
         Ok(Self(BufReader::new(StreamOwned::new(tls.map_err(io::Error::other)?, socket))))
     }
 

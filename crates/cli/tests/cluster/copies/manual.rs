@@ -29,6 +29,11 @@ fn a_volume_keeps_its_writes_through_every_runbook() {
     operator.shell("export TALLYGUARD_TIMEOUT=60");
     let printed = operator.turn_to(PAGE, "Set up the stores").rest();
     assert_says(&printed, &["host-23 host-22", "3 of 3 stores are up"]);
+    let printed = operator.shell(
+        "check() { $1 config check --mesh host-21/mesh --machine host-21 2>&1; }
+        check tallyguard; { cat host-21/tallyguard; echo 2; } > other; chmod +x other; check ./other || true",
+    );
+    assert_says(&printed, &["3 hosts have stores", "run as a store"]);
     let printed = operator.turn_to(PAGE, "Sign and launch a program").rest();
     assert_says(&printed, &[r#""value":"250""#]);
     operator.turn_to(PAGE, "Keep a program running").rest();

@@ -1,5 +1,6 @@
 //! Volumes with three copies, on real stores.
 
+mod clients;
 mod losses;
 mod manual;
 mod signing;

@@ -1,6 +1,7 @@
 //! What earlier releases stored, and the meshes and programs that still run release 0.4, 0.5 or 0.6.
 
 mod beside_keepers;
+mod copies;
 mod homes;
 mod left_disks;
 mod new_logs;

@@ -1,0 +1,63 @@
+//! Copies, in a mesh that still has nodes of release 0.6.
+
+use super::running::{assert_says, await_level, binary_of, rehearse};
+use crate::runbooks::{BALANCE, CELLS, RUNBOOKS};
+use crate::support::rehearsal::blocks;
+use tallyguard_node_core::LEVEL;
+use tallyguard_ops::MeshDir;
+use tallyguard_ops::files::document::Document;
+use tallyguard_ops::stores::plan::StorePlan;
+use tallyguard_protocol::group::Copies;
+use tallyguard_protocol::manifest::SignedManifest;
+
+const HOSTS: &str = r#"cp -r mesh whole; export TALLYGUARD_MESH=whole
+for n in 1 2 3; do
+  [ $n = 1 ] || tallyguard machine enrol host-$n --platform-root offline/platform-root.key --out host-$n.secrets
+  printf '[[host]]\nmachine = "host-%s"\nzone = "%s"\nstore = "127.0.0.2%s:7404"\ncapacity = "1 TiB"\n' \
+    $n $n $n >> whole/tallyguard.toml
+done
+tallyguard stores plan
+give_copies() {
+  tallyguard manifest program --name kv --image new/tallyguard --security-version 1 --out copied \
+    --copies 3 --space 1GiB "$@" -- enclave kv 2>&1
+}"#;
+
+#[test]
+fn no_volume_with_copies_is_signed_for_a_cell_with_older_nodes_or_moved_to_one() {
+    let Some(release) = binary_of("0.6") else { return };
+    let mut operator = rehearse(&release, include_str!("release-0.5/set-up.sh"));
+    operator.list_second_cell().turn_to(CELLS, "Add a cell").rest();
+    let runbook = blocks(RUNBOOKS, "Upgrade the nodes");
+    let upgrade = format!("{}{}", runbook[0], runbook[1]).replace("in {1..6}", "in 11 12 13");
+    operator.shell(&format!(
+        "old_path=$PATH; PATH=$PWD/new:$PATH; export TALLYGUARD_CELL=second\n{upgrade}unset TALLYGUARD_CELL"
+    ));
+    await_level(&mut operator, 1, LEVEL);
+    operator.shell(HOSTS);
+    let said = operator.shell(
+        "give_copies --volume account-1 || echo exit $?
+        give_copies --new --volume $(tallyguard volume name early --cell main) || echo exit $?
+        name=$(tallyguard volume name late --cell second); give_copies --new --volume $name
+        tallyguard order move --to main --volume $name 2>&1 || echo exit $?",
+    );
+    assert_says(&said, "may have nodes of release 0.6", 3);
+    assert_says(&said, "exit 2", 3);
+
+    // The tools never sign this one. Old nodes cannot read it, and must only ignore it.
+    let mesh = MeshDir::open(&operator.path("whole")).unwrap();
+    let group = StorePlan::read(&mesh.path).unwrap().latest(1).unwrap().clone();
+    let copies = Copies { group, space: 1 << 30, store_floors: Default::default() };
+    let plain = SignedManifest::load(&operator.path("manifests/account-1.manifest")).unwrap();
+    let image = tallyguard_ops::manifests::measure(&operator.path("new/tallyguard")).unwrap();
+    let mut manifest = plain.unverified().clone().with_copies(Some(copies));
+    manifest.image = image;
+    let signer = mesh.signer(Some(operator.path("signing-1.key"))).unwrap();
+    signer.sign(manifest).create(&operator.path("forced.manifest")).unwrap();
+    let said = operator.shell(&format!(
+        "install new/tallyguard-platform host-1; stop host-1 platform; start host-1 platform
+        tallyguard run kv --machine host-1 --manifest forced.manifest --timeout 1 || echo exit $?
+        PATH=$old_path; {BALANCE}"
+    ));
+    assert_says(&said, "exit 3", 1);
+    assert_says(&said, r#""value":"100""#, 1);
+}
