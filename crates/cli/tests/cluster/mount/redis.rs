@@ -2,7 +2,7 @@
 
 use super::history::{Client, History, Op};
 use super::{HeldPort, can_mount_with, child_beside, parent_of};
-use crate::support::{Dev, Program, Signal, SmallDisk};
+use crate::support::{Dev, Process, Program, Signal, SmallDisk};
 use crate::support::{copy_files, descendants, eventually, freeze, is_alive, signal};
 use std::path::Path;
 use std::process::Command;
@@ -26,7 +26,10 @@ impl Fleet {
     }
 
     fn command(&self, disk: &Path, port: &HeldPort) -> Command {
-        let mut command = self.mesh.run_command("redis-server", "redis", disk);
+        self.with_redis(self.mesh.run_command("redis-server", "redis", disk), port)
+    }
+
+    fn with_redis(&self, mut command: Command, port: &HeldPort) -> Command {
         command.args(["--timeout", "120", "--stop-timeout", "120"]);
         command.args([
             "--mount",
@@ -190,4 +193,33 @@ fn no_answered_write_is_lost_in_a_power_cut() {
         (cached, at) = (SmallDisk::after_a_power_cut(&at, &after), after);
     }
     fleet.judge_after_a_boot_on(&cached.path.join("disk"));
+}
+
+#[test]
+fn with_copies_a_standby_has_every_answered_write_after_the_host_and_its_disk_are_lost() {
+    if !can_mount_with(&["redis-server"]) {
+        return;
+    }
+    let mesh = Dev::start(&["--nodes=3", "--hosts=3", "--no-restart"]);
+    let (fleet, port) = (Fleet { mesh, history: History::default() }, HeldPort::new());
+    let launch_on = |machine| {
+        let mut command = fleet.mesh.command(&["run", "redis-server", "--volume=redis"]);
+        command.args(["--copies=3", "--standby", "--machine", machine]);
+        Process::spawn(&mut fleet.with_redis(command, &port))
+    };
+    let add = || fleet.history.client(port.address)?.call(Op::Add).ok();
+    let owner = Program::of(launch_on("host-0")).booted();
+    eventually("the owner answers", add);
+    let (standby, load) = (launch_on("host-1"), fleet.history.load(port.address));
+    fleet.history.await_answers(200);
+
+    let store = &fleet.mesh.status()["stores"][0];
+    let store_pid = store["pid"].as_u64().unwrap() as u32;
+    [store_pid, owner.process.pid()].into_iter().for_each(|pid| signal(pid, Signal::KILL));
+    eventually("the disk is gone", || std::fs::remove_dir_all(store["data_dir"].as_str()?).ok());
+    load.into_iter().for_each(|client| client.join().unwrap());
+
+    let _standby = Program::of(standby).booted();
+    eventually("the standby answers", add);
+    assert_eq!(fleet.history.judge(), Ok(()));
 }
