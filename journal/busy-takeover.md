@@ -57,3 +57,21 @@ Six boots each beside a `kv` that wrote without pause, with a timeout of 4 s, in
 | The owner's directory | 6 boots, in 0.1 to 0.2 s | 6 boots, in 0.1 to 0.3 s |
 
 With `cp -u` in a tight loop, 2 of 6 boots had won by a lucky fence. None does now.
+
+## The guessing goes
+
+The rule above told a synchronous replica from a lagging copy by how it behaved, and then waited for a copy that seemed alive. Five bugs came of that
+(H46, H96, J20, J32 and X265), and two could not be fixed: until the fence, a mirror that is about to stop looks like one that will not. It was kept only because a
+replica was the one way to outlive a host. Copies now do that, and their stores say by receipt what the boot had to guess.
+
+So a boot fences only on one of three stated grounds: the owner's lock in this directory, two zones' receipts, or the operator's promotion of a standby. `HEADS_OF_A_REPLICA`,
+`CopyLag`, the boot's rests and its timing of checks are gone, which halves `takeover.rs`.
+
+| Who notices | Before | Now |
+|---|---|---|
+| A boot on a synchronous replica of a busy owner | It fenced after 12 to 48 heads. | It ends `unavailable`, unless it is a promoted standby. |
+| A boot on a copy that lags | It waited up to its timeout. | It is refused without a wait. |
+| A promoted standby whose mirror stalls after its fence | It waited for its timeout. | It ends `stale`, and the volume has no owner until the next launch. |
+
+The tests of mirrors used to allow a boot or a spared owner. Those of a plain boot now demand that it fails and fences nobody, and those of damaged disks run as
+promoted standbys, since no other launch could fence there. The simulator's disks now show the owner's lock, so that its boots still fence.

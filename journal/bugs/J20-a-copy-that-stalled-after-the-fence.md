@@ -1,6 +1,6 @@
 # A copy that stalled after the fence left the volume with no owner
 
-Status: partly fixed (open for a copy that is as quick as a synchronous replica, and stops for good at the fence)
+Status: fixed in 0.7, where [no boot guesses that a mirror will keep up](../busy-takeover.md#the-guessing-goes). The rest of this page is of 0.6.
 
 Found by: the fix of H48, by reading. Release 0.3 has it.
 

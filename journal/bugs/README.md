@@ -180,9 +180,9 @@ This table is as of release 0.6, so the one above overrides it, and the tests of
 | [H36](H36-an-appending-owner-of-0-3-kept-successors-out.md) | No successor booted beside a bare owner that appends to an unlocked log. | fixed | `appends_to_a_log_that_has_no_lock_keep_no_successor_out` |
 | [H37](H37-a-refused-bare-boot-fenced-its-owner.md), H47 | A bare boot beside a busy owner lost its files, or ran out of descriptors. | fixed | `an_owner_keeps_just_the_files_that_a_boot_is_to_load` |
 | [H38](H38-a-full-disk-kept-its-retired-files.md) | On a full disk, the removal of a retired file ended a successor. | fixed | `the_removal_of_a_file_that_could_not_be_listed_stops_no_successor` |
-| [H46](H46-a-lagging-copy-fenced-a-bare-owner.md), J32 | A boot on a sound mirror that lags was refused as `stale` at once. | fixed | `a_claimant_waits_for_a_sound_copy_that_lags`, `a_copy_that_always_lags_is_unavailable_and_fences_nobody` |
+| [H46](H46-a-lagging-copy-fenced-a-bare-owner.md), J32 | A boot on a sound mirror that lags was refused as `stale` at once. | fixed in 0.6; since 0.7 no boot waits for a mirror | `a_copy_that_always_lags_is_refused_and_fences_nobody` |
 | [H96](H96-a-copy-that-takes-each-file-once-fences.md) | A boot on a mirror that had two heads by luck fenced a busy owner, and was refused. | fixed | `a_copy_that_is_updated_in_passes_of_any_pace_boots_or_fences_nobody`, `a_copy_that_takes_each_file_once_boots_or_fences_nobody` |
-| [J20](J20-a-copy-that-stalled-after-the-fence.md) | A copy that stalled after the fence left no owner. | fixed for a stall; tried without success for a copy as quick as a synchronous replica that stops for good at the fence | `a_claimant_that_has_fenced_waits_for_a_copy_that_stalls`, `known_issue_a_copy_that_stops_for_good_at_the_fence` |
+| [J20](J20-a-copy-that-stalled-after-the-fence.md) | A copy that stalled after the fence left no owner. | fixed: only a promoted standby fences from a mirror | `a_mirror_that_has_every_write_deposes_a_busy_owner_only_if_it_is_promoted` |
 | [J21](J21-a-log-is-copied-again-under-a-boot.md) | A key-value boot ended `io` if a mirror rewrote a log under its sync. | fixed | `a_boot_looks_again_if_its_copy_starts_a_log_afresh_before_the_sync` |
 | [J26](J26-an-old-instances-cut-ended-its-successor.md) | An old bare instance that took back an append ended its successor. | fixed | `a_predecessor_may_take_back_what_the_head_lacks` |
 | [J80](J80-a-change-of-voters-waited-out-an-outage.md) | A change of voters gave votes to dead spares, and then no recovery could be planned. | fixed | `spares_that_have_just_died_get_no_votes`, `most_of_the_new_voters_lose_their_disks_as_the_change_begins` |

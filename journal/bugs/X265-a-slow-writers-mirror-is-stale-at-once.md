@@ -1,6 +1,6 @@
 # A boot on a sound mirror is refused as `stale` at once, if the owner seldom writes
 
-Status: open
+Status: closed in 0.7, where [no boot waits for a mirror](../busy-takeover.md#the-guessing-goes). The rest of this page is of 0.6.
 
 Found by: a tester of the SDK. It is what H46 leaves, and release 0.5 has it.
 

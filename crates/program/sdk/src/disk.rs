@@ -202,7 +202,7 @@ pub enum DiskReply {
     /// The volume's files, in any order.
     Files(Vec<FileName>),
     /// The same, for a boot, if the instance that made the newest log writes to this very directory.
-    /// Without it, a boot watches a busy owner for longer before it takes over.
+    /// Without it, only a promoted standby fences a busy owner.
     WritersFiles(Vec<FileName>),
     /// The stores of a volume with copies cannot show the head of a [`DiskOp::List`]. The boot reads the head
     /// again, and ends with this alarm if they cannot show the same one twice.

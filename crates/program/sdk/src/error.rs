@@ -113,7 +113,10 @@ pub enum Stall {
     #[error("no majority of the mesh answered in time, or the disk did not")]
     Timeout,
     /// Another instance kept changing the volume, or a copy its files, so the boot won no claim.
-    #[error("another instance kept changing the volume, or a copy its files, so no claim was won")]
+    #[error(
+        "another instance kept changing the volume, or a copy its files, so no claim was won; to take over \
+         from a busy owner in another directory, stop that owner or promote a standby"
+    )]
     Contested,
     /// A boot of a volume with copies timed out, since stores in two zones did not give receipts for its state.
     #[error(

@@ -15,7 +15,7 @@ use tallyguard_protocol::frame::Caller;
 use tallyguard_protocol::ids::{self, CellId, MachineTag, OwnerId};
 use tallyguard_protocol::record::Sender;
 use tallyguard_sdk::instance::{Instance, Launch, Output, Purpose};
-use tallyguard_sdk::{DiskOp, Error, FileKind, Lane, TICK};
+use tallyguard_sdk::{DiskOp, DiskReply, Error, FileKind, Lane, TICK};
 
 pub type ProgramId = usize;
 
@@ -240,6 +240,13 @@ impl World {
         self.volumes[self.programs[id].volume].disks[self.programs[id].disk].clone()
     }
 
+    /// A real directory shows this by the owner's lock.
+    fn boots_beside_the_owner(&self, id: ProgramId) -> bool {
+        let Program { volume, disk, has_booted, .. } = self.programs[id];
+        let owner = self.volumes[volume].owner.map(|owner| &self.programs[owner]);
+        !has_booted && owner.is_some_and(|it| it.is_alive() && it.disk == disk)
+    }
+
     fn submit(&mut self, id: ProgramId, lane: Lane, op: DiskOp) {
         self.audit_disk_op(id, &op);
         self.watch_segments(id, lane, &op);
@@ -288,6 +295,11 @@ impl World {
             };
             match result {
                 Some(Ok(_)) if is_damaged => world.report_damage(id, lane),
+                Some(Ok(DiskReply::Files(files))) if world.boots_beside_the_owner(id) => {
+                    world.drive(id, move |core| {
+                        core.disk_done(lane, Ok(DiskReply::WritersFiles(files)))
+                    });
+                }
                 Some(result) => world.drive(id, move |core| core.disk_done(lane, result)),
                 None => {}
             }

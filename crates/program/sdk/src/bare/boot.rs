@@ -8,11 +8,10 @@ use crate::driver::Driver;
 use crate::format::chain::counter_of;
 use crate::instance::{Claimant, Purpose};
 use crate::os::HeldFiles;
-use crate::{Booted, Code, Error, HostSettings, Link, Options, Refusal, TICK};
+use crate::{Booted, Code, Error, HostSettings, Link, Options, Refusal};
 use std::fs::File;
 use std::io::ErrorKind;
 use std::sync::Arc;
-use std::time::Instant;
 use tallyguard_enclave::{Dir, Enclave};
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::token::Credentials;
@@ -40,7 +39,6 @@ pub struct Boot {
     is_beside_the_owner: bool,
     /// From the first miss on, it asks that owner to keep the next head's files.
     loading: Option<RangeNotice>,
-    check_began: Instant,
 }
 
 /// The mesh's latest state, and the volume's files as they were listed after it was read.
@@ -115,7 +113,6 @@ impl Boot {
             misses: 0,
             is_beside_the_owner: false,
             loading: None,
-            check_began: Instant::now(),
         })
     }
 
@@ -161,7 +158,6 @@ impl Boot {
         let Some(record) = self.with_claimant(|claimant| Ok(claimant.begin_check()))? else {
             return Ok(self.head.clone().expect("a check has begun"));
         };
-        self.check_began = Instant::now();
         let state = counter_of(record.digest);
         self.loading.iter_mut().for_each(|it| it.change(&(state..=state)));
         let listed = StateFiles::list(self.driver.clone(), self.dir.clone(), state, &mut held);
@@ -247,7 +243,6 @@ impl Boot {
             if is_whole {
                 claimant.witness.note_write(counter_of(head.digest), 0);
             }
-            claimant.note_check_time(self.check_began.elapsed().div_duration_f64(TICK) as u64);
             Ok((head, claimant.judge(checked, is_whole)?))
         })?;
         if !is_sound {

@@ -15,11 +15,11 @@
 //!
 //! To start again is to ask for the head, or to send `Fence` if a busy owner keeps outrunning the
 //! boot. A refusal is final once another attempt finds the same files or the same head. A standby
-//! that may not take the volume yet goes from each check to `Resting`, as does a boot that awaits a copy.
+//! that may not take the volume yet goes from each check to `Resting`.
 
 use super::channel::{Heard, MeshChannel, too_low};
 use super::standby::StandbyRole;
-use super::takeover::Takeover;
+use super::takeover::{FenceGrounds, Takeover};
 use super::{Launch, Outputs, Purpose};
 use crate::{Code, Error, Stall, StandbyState};
 use tallyguard_layout::Witness;
@@ -95,7 +95,7 @@ impl Claimant {
             stage: ClaimStage::Asking { command: Command::Head, since: None },
             head: Record::UNBORN,
             witness: Witness::default(),
-            takeover: Takeover::new(timeout_ticks, has_copies),
+            takeover: Takeover::new(has_copies.then_some(FenceGrounds::Receipts)),
             standby: (purpose == Purpose::Standby).then(StandbyRole::default),
             new_bytes: usize::MAX,
             is_gaining: false,
@@ -143,11 +143,6 @@ impl Claimant {
         self.takeover.note_neighbour(self.head.epoch);
     }
 
-    /// For a check during which no ticks came.
-    pub fn note_check_time(&mut self, ticks: u64) {
-        self.takeover.note_ticks(ticks, false);
-    }
-
     /// Gives each new head once. Answer with [`Self::note_listing`], and then [`Self::judge`].
     pub fn begin_check(&mut self) -> Option<Record> {
         self.has_new_head().then(|| {
@@ -182,8 +177,9 @@ impl Claimant {
     /// What a standby saw before its promotion does not count towards a fence.
     pub(super) fn promote(&mut self, epoch: u64) {
         if self.standby.as_mut().is_some_and(|it| it.promote(epoch)) {
-            (self.takeover, self.attempts) =
-                (Takeover::new(self.timeout_ticks, self.has_copies), 1);
+            let grounds =
+                if self.has_copies { FenceGrounds::Receipts } else { FenceGrounds::Promotion };
+            (self.takeover, self.attempts) = (Takeover::new(Some(grounds)), 1);
             if self.is_resting() || self.is_dormant() {
                 self.ask(Command::Head);
             }
@@ -278,7 +274,6 @@ impl Claimant {
 
     /// In place of [`Self::claim`], if the storage changed while it was checked.
     pub fn check_again(&mut self) -> Result<(), Error> {
-        self.takeover.note_copy();
         self.start_again(None)
     }
 
@@ -295,8 +290,6 @@ impl Claimant {
     }
 
     pub(super) fn tick(&mut self, stall: Stall) -> Result<(), Error> {
-        let is_rest = self.is_resting();
-        self.takeover.note_ticks(1, is_rest);
         match &mut self.stage {
             ClaimStage::Resting { ticks: ..=1 } => self.ask(Command::Head),
             ClaimStage::Resting { ticks } => *ticks -= 1,
@@ -306,7 +299,7 @@ impl Claimant {
             standby.tick();
             return Ok(());
         }
-        let idle = u64::from(!std::mem::take(&mut self.storage_worked) && !is_rest);
+        let idle = u64::from(!std::mem::take(&mut self.storage_worked));
         if self.is_checking() {
             self.storage_ticks += idle;
         }
@@ -388,8 +381,7 @@ impl Claimant {
         self.takeover.note_head(&head);
         let moved = (head.digest, head.epoch == 0) != (self.head.digest, self.head.epoch == 0);
         self.head = head;
-        let merely_lags = self.takeover.awaits_its_copy() || self.takeover.has_lagged_too_long();
-        if moved && !self.files_steady || merely_lags && self.seeks_the_volume() {
+        if moved && !self.files_steady {
             self.refusal = None;
         }
         self.stage = match self.provisional {
@@ -418,13 +410,8 @@ impl Claimant {
             self.ask(Command::Fence { epoch: self.head.epoch });
             return Ok(());
         }
-        let is_last_attempt = self.attempts >= MAX_ATTEMPTS;
-        if seeks && self.takeover.wants_a_rest() || is_last_attempt && self.takeover.must_go_on() {
-            self.stage = ClaimStage::Resting { ticks: 1 };
-            return Ok(());
-        }
         self.attempts += u32::from(!(self.is_gaining || seeks && self.takeover.has_kept_up()));
-        if self.attempts > MAX_ATTEMPTS || seeks && self.takeover.has_lagged_too_long() {
+        if self.attempts > MAX_ATTEMPTS {
             return Err(Error::Unavailable(Stall::Contested));
         }
         self.ask(Command::Head);

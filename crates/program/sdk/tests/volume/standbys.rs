@@ -179,6 +179,7 @@ fn an_ordinary_boot_beside_a_busy_owner_loads_the_volume_once() {
     (0..5).for_each(|key| pair.write(key, 10_000));
     pair.rig.settle();
     let stored: usize = pair.rig.files(0).0.values().map(Vec::len).sum();
+    pair.rig.shows_the_writer = true;
     let (owner, boot) = (pair.owner, pair.rig.launch(0, Purpose::Serve));
     pair.standby = boot;
     let read = pair.run_standby(|rig| {

@@ -1,6 +1,8 @@
-//! A takeover from a current copy ends however fast the owner writes. No other copy disturbs it.
+//! A takeover in the owner's directory, or at the operator's word, ends however fast the owner writes.
+//! No other launch disturbs a busy owner.
 
 use crate::rig::{Event, OPTIONS, Rig, VOLUME, content};
+use LaunchedAs::{BesideTheOwner, PlainBoot, PromotedStandby};
 use rand::Rng;
 use std::collections::{BTreeSet, VecDeque};
 use std::fs::{self, File};
@@ -11,38 +13,37 @@ use tallyguard_sdk::enclave::Dir;
 use tallyguard_sdk::instance::Purpose;
 use tallyguard_sdk::protocol::Digest;
 use tallyguard_sdk::testbed::Files;
-use tallyguard_sdk::{Code, Directory, DiskOp, Ends, FileKind, FileName};
+use tallyguard_sdk::{Code, Directory, DiskOp, DiskReply, Ends, FileKind, FileName};
 
-/// A boot follows a mirror until its timeout, but the rig's clock stands still during a look, and each look at
-/// a mirror that deletes nothing takes more steps than the last. So after this many, every step takes a tick.
-const TIMELESS_STEPS: usize = 2000;
+/// How a claimant is launched.
+#[derive(Clone, Copy, PartialEq)]
+enum LaunchedAs {
+    BesideTheOwner,
+    PlainBoot,
+    PromotedStandby,
+}
 
 /// The owner has a write acked between any two steps of the claimant, so every plain claim loses.
 /// `copy` sees the owner's files after each, and keeps the claimant's directory up to date.
 /// Returns how the claimant's boot ended, and whether the owner was fenced.
-fn race(seed: u64, copy: impl FnMut(Files, &mut Files)) -> (Result<(), Code>, bool) {
+fn race(
+    how: LaunchedAs,
+    seed: u64,
+    copy: impl FnMut(Files, &mut Files),
+) -> (Result<(), Code>, bool) {
     let mut rig = Rig::new(seed);
     rig.options.checkpoint_after = rig.rng.random_range(2000..20_000);
-    race_in(rig, 0, copy)
+    race_in(how, rig, 0, copy)
 }
 
 /// `copy` also sees `head_start` writes before the claimant is launched.
 fn race_in(
-    rig: Rig,
-    head_start: usize,
-    copy: impl FnMut(Files, &mut Files),
-) -> (Result<(), Code>, bool) {
-    race_for(usize::MAX, usize::MAX, rig, head_start, copy)
-}
-
-/// The owner falls idle after so many `writes`, and the copy goes on.
-fn race_for(
-    writes: usize,
-    timeless_steps: usize,
+    how: LaunchedAs,
     mut rig: Rig,
     head_start: usize,
     mut copy: impl FnMut(Files, &mut Files),
 ) -> (Result<(), Code>, bool) {
+    rig.shows_the_writer = how == BesideTheOwner;
     let owner = rig.boot(0).unwrap();
     let mut acked = String::new();
     (0..300).for_each(|_| assert!(rig.put(owner, "key", &"0".repeat(100)).is_ok()));
@@ -54,24 +55,20 @@ fn race_for(
         rig.settle();
         copy(rig.files(0), &mut rig.disks[disk].visible);
     }
-    let claimant = rig.launch(disk, Purpose::Serve);
-    for (step, value) in (0..).map(|number: u32| number.to_string()).enumerate() {
+    let purpose = if how == PromotedStandby { Purpose::Standby } else { Purpose::Serve };
+    let (claimant, epoch) = (rig.launch(disk, purpose), rig.head().epoch);
+    rig.instance(claimant).promote(epoch);
+    for value in (0..).map(|number: u32| number.to_string()) {
         if rig.instance(claimant).booted().is_some() {
             break;
         }
         rig.programs[claimant].paused = true;
-        if step < writes
-            && rig.instance(owner).ended().is_none()
-            && rig.put(owner, "key", &value).is_ok()
-        {
+        if rig.instance(owner).ended().is_none() && rig.put(owner, "key", &value).is_ok() {
             acked = value;
         }
         rig.settle();
         copy(rig.files(0), &mut rig.disks[disk].visible);
         rig.programs[claimant].paused = false;
-        if step > timeless_steps {
-            rig.instance(claimant).tick();
-        }
         rig.step_or_tick();
     }
     let booted = rig.finish_boot(claimant).map(drop).map_err(|error| error.code());
@@ -84,7 +81,20 @@ fn race_for(
 #[test]
 fn a_claimant_in_the_owners_directory_wins() {
     for seed in 0..100 {
-        assert_eq!(race(seed, |owners, own| *own = owners), (Ok(()), true), "seed {seed}");
+        assert_eq!(
+            race(BesideTheOwner, seed, |owners, own| *own = owners),
+            (Ok(()), true),
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn a_mirror_that_has_every_write_deposes_a_busy_owner_only_if_it_is_promoted() {
+    for seed in 0..30 {
+        let on_a_mirror = |how| race(how, seed, |owners, own| *own = owners);
+        assert_eq!(on_a_mirror(PlainBoot), (Err(Code::Unavailable), false), "seed {seed}");
+        assert_eq!(on_a_mirror(PromotedStandby), (Ok(()), true), "seed {seed}");
     }
 }
 
@@ -101,6 +111,7 @@ fn from_afar(
     mut spoil: impl FnMut(&mut Files),
 ) -> (Result<(), Code>, bool) {
     let mut acked = 0;
+    rig.shows_the_writer = true;
     rig.put(owner, "key", "0").unwrap();
     let claimant = rig.launch(0, Purpose::Serve);
     while rig.instance(claimant).booted().is_none() {
@@ -231,7 +242,12 @@ fn outrun(
         let look = rig.programs[claimant].events.extract_if(.., looks).next();
         if let Some(Event::Write(lane, op)) = look {
             store(&rig.files(0), scratch.path());
-            rig.instance(claimant).disk_done(lane, real.perform(op));
+            // No owner really runs there.
+            let reply = real.perform(op).map(|reply| match reply {
+                DiskReply::Files(files) => DiskReply::WritersFiles(files),
+                other => other,
+            });
+            rig.instance(claimant).disk_done(lane, reply);
         } else {
             rig.step_or_tick();
         }
@@ -260,14 +276,10 @@ fn a_claimant_that_is_outrun_before_it_reaches_the_damage_fences_nobody() {
 }
 
 /// The claimant's copy is `lag` writes behind from before its launch.
-fn lagging(seed: u64, lag: usize) -> (Result<(), Code>, bool) {
-    lagging_for(usize::MAX, seed, lag)
-}
-
-fn lagging_for(writes: usize, seed: u64, lag: usize) -> (Result<(), Code>, bool) {
+fn lagging(how: LaunchedAs, seed: u64, lag: usize) -> (Result<(), Code>, bool) {
     let (mut in_transit, mut rig) = (VecDeque::new(), Rig::new(seed));
     rig.options.checkpoint_after = 20_000;
-    race_for(writes, TIMELESS_STEPS, rig, lag, |owners, own| {
+    race_in(how, rig, lag, |owners, own| {
         in_transit.push_back(owners);
         if in_transit.len() > lag {
             *own = in_transit.pop_front().unwrap();
@@ -276,48 +288,46 @@ fn lagging_for(writes: usize, seed: u64, lag: usize) -> (Result<(), Code>, bool)
 }
 
 #[test]
-fn a_claimant_wins_on_a_copy_that_has_each_head_by_its_first_look() {
+fn a_promoted_standby_wins_on_a_copy_that_has_each_head_by_its_first_look() {
     for seed in 0..100 {
-        assert_eq!(lagging(seed, 1 + seed as usize % 2), (Ok(()), true), "seed {seed}");
+        assert_eq!(
+            lagging(PromotedStandby, seed, 1 + seed as usize % 2),
+            (Ok(()), true),
+            "seed {seed}"
+        );
     }
 }
 
 #[test]
-fn a_copy_that_always_lags_is_unavailable_and_fences_nobody() {
-    for lag in (25..400).step_by(5).chain((425..1200).step_by(50)) {
-        assert_eq!(lagging(lag as u64, lag), (Err(Code::Unavailable), false), "lag {lag}");
+fn a_copy_that_always_lags_is_refused_and_fences_nobody() {
+    for (lag, how) in
+        [25, 40, 100, 400].into_iter().flat_map(|it| [(it, PlainBoot), (it, PromotedStandby)])
+    {
+        let (booted, fenced) = lagging(how, lag as u64, lag);
+        assert!(
+            matches!(booted, Err(Code::Stale | Code::Unavailable)) && !fenced,
+            "lag {lag}: {booted:?}"
+        );
     }
 }
 
 #[test]
-fn a_claimant_waits_for_a_sound_copy_that_lags() {
-    for lag in [25, 100, 400] {
-        assert_eq!(lagging_for(1000, lag as u64, lag), (Ok(()), true));
-    }
-}
-
-/// Expected to fail: while neither it nor the head moves, it is like a disk that was rolled back.
-#[test]
-#[should_panic = "left: Some(Err(Stale))"]
-fn known_issue_a_claimant_waits_for_the_copy_of_an_owner_that_seldom_writes() {
+fn a_boot_waits_no_tick_for_a_copy_that_is_behind() {
     let mut rig = Rig::new(0);
     let owner = rig.boot(0).unwrap();
     rig.put(owner, "key", "copied").unwrap();
     let disk = rig.copy_disk(0);
     rig.put(owner, "key", "on its way").unwrap();
     let claimant = rig.launch(disk, Purpose::Serve);
-    for _ in 0..7 {
-        rig.settle();
-        rig.instance(claimant).tick();
-    }
-    assert_eq!(rig.instance(claimant).booted().map(|it| it.map_err(|why| why.code())), None);
+    rig.settle();
+    assert_eq!(rig.instance(claimant).booted().unwrap().unwrap_err().code(), Code::Stale);
 }
 
 #[test]
 fn a_copy_that_gets_new_checkpoints_and_no_new_logs_fences_nobody() {
     for seed in 0..30 {
         let (mut first, mut in_transit) = (None, VecDeque::new());
-        let (booted, fenced) = race_in(Rig::new(seed), 0, |mut owners, own| {
+        let (booted, fenced) = race_in(PromotedStandby, Rig::new(seed), 0, |mut owners, own| {
             owners.0.retain(|file, _| file.kind == FileKind::Checkpoint);
             in_transit.push_back(owners);
             let first = first.get_or_insert_with(|| own.clone());
@@ -340,14 +350,14 @@ fn a_copy_that_was_current_once_is_stale_and_fences_nobody() {
                 *own = owners;
             }
         };
-        assert_eq!(race(seed, stopping), (Err(Code::Stale), false), "seed {seed}");
+        assert_eq!(race(PromotedStandby, seed, stopping), (Err(Code::Stale), false), "seed {seed}");
     }
 }
 
 #[test]
 fn a_copy_that_keeps_up_but_lacks_a_file_fences_nobody() {
     for seed in 0..100 {
-        let (booted, fenced) = race(seed, |mut owners, own| {
+        let (booted, fenced) = race(PromotedStandby, seed, |mut owners, own| {
             owners.0.retain(|file, _| file.kind == FileKind::Log);
             *own = owners;
         });
@@ -358,17 +368,10 @@ fn a_copy_that_keeps_up_but_lacks_a_file_fences_nobody() {
 /// A node answers a fence that fails from its log, which need not have the owner's acked writes.
 #[test]
 fn a_fence_that_a_rival_has_overtaken_raises_no_alarm() {
-    overtake_fences(true, 60);
-    // A replica earns its fence later.
-    overtake_fences(false, 300);
-}
-
-fn overtake_fences(shows_the_writer: bool, steps: usize) {
     let mut overtaken = 0;
-    for (seed, rival_claims_at) in (0..5).flat_map(|seed| (0..steps).map(move |step| (seed, step)))
-    {
+    for (seed, rival_claims_at) in (0..5).flat_map(|seed| (0..60).map(move |step| (seed, step))) {
         let mut rig = Rig::new(seed);
-        (rig.options.checkpoint_after, rig.shows_the_writer) = (1 << 20, shows_the_writer);
+        (rig.options.checkpoint_after, rig.shows_the_writer) = (1 << 20, true);
         let mut owner = rig.boot(0).unwrap();
         let claimant = rig.launch(0, Purpose::Serve);
         let mut logged = rig.head();
@@ -416,7 +419,7 @@ fn mirror(
 ) -> (Result<(), Code>, bool) {
     let (mut in_transit, mut steps, mut rig) = (VecDeque::new(), 0, Rig::new(seed));
     rig.options.checkpoint_after = checkpoint_after;
-    race_for(usize::MAX, TIMELESS_STEPS, rig, 0, |owners, own| {
+    race_in(PlainBoot, rig, 0, |owners, own| {
         in_transit.push_back(owners);
         steps += 1;
         let due = (in_transit.len() > lag).then(|| in_transit.pop_front().unwrap());
@@ -434,7 +437,7 @@ fn add_new_files(owners: Files, own: &mut Files) {
 fn a_copy_that_takes_each_file_once_boots_or_fences_nobody() {
     for (seed, log) in (0..30).flat_map(|it| [(it, OPTIONS.checkpoint_after), (it, 2000)]) {
         let (booted, fenced) = mirror(seed, seed as usize, 1, log, add_new_files);
-        assert!(booted.is_ok() || !fenced, "seed {seed}: no instance is left");
+        assert!(booted.is_err() && !fenced, "seed {seed}: {booted:?}");
     }
 }
 
@@ -445,79 +448,27 @@ fn a_copy_that_takes_each_file_once_and_deletes_the_old_boots_or_fences_nobody()
             own.0.retain(|file, _| owners.0.contains_key(file));
             add_new_files(owners, own);
         });
-        assert!(booted.is_ok() || !fenced, "no instance is left");
+        assert!(booted.is_err() && !fenced, "seed {seed}: {booted:?}");
     }
 }
 
 #[test]
 fn a_copy_that_lags_slightly_boots_or_fences_nobody() {
     for seed in 0..100 {
-        let (booted, fenced) = lagging(seed, 1 + seed as usize % 25);
-        assert_eq!(booted.is_ok(), fenced, "seed {seed}: {booted:?}");
-    }
-}
-
-fn assert_passes_boot_or_fence_nobody(interval: usize) {
-    for seed in 0..30 {
-        let (booted, fenced) =
-            mirror(seed, seed as usize, interval, 4000, |owners, own| own.0.extend(owners.0));
-        assert!(booted.is_ok() || !fenced, "seed {seed}: no instance is left");
+        let (booted, fenced) = lagging(PlainBoot, seed, 1 + seed as usize % 25);
+        assert!(booted.is_err() && !fenced, "seed {seed}: {booted:?}");
     }
 }
 
 #[test]
 fn a_copy_that_is_updated_in_passes_of_any_pace_boots_or_fences_nobody() {
-    (2..30).for_each(assert_passes_boot_or_fence_nobody);
-}
-
-#[test]
-fn a_copy_that_is_updated_in_late_passes_is_refused_and_fences_nobody() {
-    for seed in 0..30 {
-        let outcome =
-            mirror(seed, 20 + seed as usize, 40, 200, |owners, own| own.0.extend(owners.0));
-        assert_eq!(outcome, (Err(Code::Unavailable), false), "seed {seed}");
+    for (interval, seed) in
+        (2..42).step_by(3).flat_map(|it| (0..30).step_by(3).map(move |seed| (it, seed)))
+    {
+        let (booted, fenced) =
+            mirror(seed, seed as usize, interval, 4000, |owners, own| own.0.extend(owners.0));
+        assert!(booted.is_err() && !fenced, "seed {seed}: {booted:?}");
     }
-}
-
-/// The copy stays one write behind, until the claimant on it has fenced the owner or ended its boot.
-/// Returns the owner and the claimant.
-fn follow_until_the_fence(rig: &mut Rig) -> (usize, usize) {
-    rig.options.checkpoint_after = 20_000;
-    let owner = rig.boot(0).unwrap();
-    let disk = rig.copy_disk(0);
-    let claimant = rig.launch(disk, Purpose::Serve);
-    while rig.head().owner.is_some() && rig.instance(claimant).booted().is_none() {
-        rig.programs[claimant].paused = true;
-        rig.disks[disk].visible = rig.files(0);
-        rig.put(owner, "key", "value").unwrap();
-        rig.settle();
-        rig.programs[claimant].paused = false;
-        rig.step_or_tick();
-    }
-    (owner, claimant)
-}
-
-#[test]
-fn a_claimant_that_has_fenced_waits_for_a_copy_that_stalls() {
-    let mut rig = Rig::new(0);
-    let (_, claimant) = follow_until_the_fence(&mut rig);
-    for _ in 0..500 {
-        rig.settle();
-        rig.instance(claimant).tick();
-    }
-    assert_eq!((rig.instance(claimant).booted(), rig.head().owner), (None, None));
-    rig.disks[rig.programs[claimant].disk].visible = rig.files(0);
-    rig.finish_boot(claimant).unwrap();
-}
-
-/// Expected to fail: until the fence, a copy that has every head in time is like a synchronous replica.
-#[test]
-#[should_panic = "no instance is left: Err(Stale)"]
-fn known_issue_a_copy_that_stops_for_good_at_the_fence_boots_or_fences_nobody() {
-    let mut rig = Rig::new(0);
-    let (owner, claimant) = follow_until_the_fence(&mut rig);
-    let booted = rig.finish_boot(claimant).map(drop).map_err(|error| error.code());
-    assert!(booted.is_ok() || rig.content(owner).is_ok(), "no instance is left: {booted:?}");
 }
 
 #[test]
@@ -537,7 +488,7 @@ fn nothing_is_appended_after_a_load_from_held_files_that_have_gone() {
     let file = FileName { counter: 1 << 20, kind: FileKind::Log };
     let appended =
         real.perform(DiskOp::Append { file, offset: 0, bytes: vec![1; 64], ends: Ends::Nothing });
-    assert_eq!(appended.unwrap(), tallyguard_sdk::DiskReply::Damaged);
+    assert_eq!(appended.unwrap(), DiskReply::Damaged);
 }
 
 #[test]
