@@ -13,6 +13,7 @@
 //! | `operator` | Founding, orders and recovery |
 //! | `faults` | What goes wrong |
 //! | `calm` | What must work again afterwards |
+//! | `copies` | Seeds of their own, for a volume with copies and its stores |
 //! | `audit` | Checks on every answer, beside those that `tallyguard-check` makes on the history |
 //!
 //! # Faults
@@ -66,6 +67,7 @@
 
 mod audit;
 mod calm;
+mod copies;
 mod faults;
 mod fleet;
 mod hard;
@@ -82,6 +84,7 @@ mod sweep;
 mod tests;
 mod world;
 
+pub use copies::{CopiesSummary, sweep_copies};
 pub use hard::Hard;
 pub use story::{Run, run};
 pub use sweep::{Failure, Limits, Summary, sweep};

@@ -17,9 +17,17 @@ pub struct Args {
     /// Shrink every size limit, so that a few volumes reach the code for large and busy cells.
     #[arg(long)]
     shrunk: bool,
+    /// Play a volume with copies and its stores, in place of cells and volumes with one copy.
+    #[arg(long, conflicts_with = "shrunk")]
+    copies: bool,
 }
 
 pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
+    if args.copies {
+        let summary = tallyguard_sim::sweep_copies(args.seeds);
+        output.print(&summary, &summary)?;
+        return if summary.failures.is_empty() { Ok(()) } else { Err(Exit(1).into()) };
+    }
     let limits = if args.shrunk { Limits::Shrunk } else { Limits::Usual };
     let summary = tallyguard_sim::sweep(args.seeds, limits, |so_far| {
         if so_far.seeds % SEEDS_BETWEEN_REPORTS == 0 {
