@@ -46,6 +46,7 @@ impl CopiesWorld {
             entropy: keys::secret(&id),
             purpose,
             group: Some(self.volume.group_id()),
+            checks_later: false,
         };
         let instance = Instance::new(launch, self.plan.options);
         let copies = CopiesCore::new(&self.volume, self.hosts[host].machine);

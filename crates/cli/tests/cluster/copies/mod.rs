@@ -4,6 +4,7 @@ mod clients;
 mod losses;
 mod manual;
 mod signing;
+mod takeovers;
 
 use crate::support::{Local, Mesh, Program, eventually, run};
 use serde_json::Value;

@@ -4,12 +4,12 @@ use super::core::{BlockTicket, CopiesCore};
 use super::links::{CopiesOutput, StoreLinkId};
 use crate::disk::{DiskOp, DiskResult, FileName, News};
 use crate::instance::StoresWord;
-use crate::{Completion, Disk, Error, Inbox, Options, tell_host};
+use crate::{Completion, Disk, Error, Inbox, Options};
 use std::collections::{BTreeMap, VecDeque};
-use std::io;
 use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
 use std::time::{Duration, Instant};
+use std::{fmt, io};
 use tallyguard_copies::{FromStore, ToStore};
 use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::ids::{Hash, PublicKey};
@@ -40,6 +40,9 @@ pub trait StoreNetwork: Send + Sync + 'static {
 
     /// Closes a link or gives up an attempt, after what has been sent if that costs no wait.
     fn hang_up(&self, link: StoreLinkId);
+
+    /// Takes a line that the host's operator may want to see.
+    fn report(&self, _line: fmt::Arguments) {}
 
     /// The instance has ended, and has hung up every link. Wipe any keys.
     fn stop(&self) {}
@@ -122,7 +125,8 @@ impl SharedCopies {
                     state.readers.remove(&ticket).map(|reader| reader.try_send(result));
                 }
                 CopiesOutput::Refused(machine, why) => {
-                    tell_host(format_args!("the store on machine {machine:.16} refuses: {why}"));
+                    self.network
+                        .report(format_args!("the store on machine {machine:.16} refuses: {why}"));
                 }
             }
         }
@@ -167,8 +171,14 @@ impl Disk for CopiesDisk {
         let mut state = self.0.lock();
         state.core.note(news);
         self.0.carry_out(&mut state);
-        if news == News::Ended {
-            self.0.network.stop();
+        match news {
+            News::StandsBy { epoch } => {
+                self.0
+                    .network
+                    .report(format_args!("standby: ready to take over from epoch {epoch}"));
+            }
+            News::Ended => self.0.network.stop(),
+            _ => {}
         }
     }
 

@@ -7,7 +7,7 @@
 
 use super::store_sockets::StoreSockets;
 use super::tcp_link::check_poll;
-use super::{TcpLink, with_signals_blocked};
+use super::{TcpLink, tell_host, with_signals_blocked};
 use crate::copies::{BEAT_INTERVAL, LinkUse, StoreInbox, StoreLinkId, StoreNetwork, ToStore};
 use mio::{Events, Poll, Token, Waker};
 use std::io;
@@ -124,6 +124,10 @@ impl StoreNetwork for TcpStores {
             LinkUse::Main => self.main.hang_up(link),
             LinkUse::Bulk => self.order(BulkOrder::HangUp(link)),
         }
+    }
+
+    fn report(&self, line: std::fmt::Arguments) {
+        tell_host(line);
     }
 
     fn stop(&self) {
