@@ -1,7 +1,6 @@
 //! Reads of segments' blocks. Each goes to one store, and to the next if that is slow or wrong.
 
-use super::BlockTicket;
-use super::links::{CopiesOutput, GroupLinks, LinkUse, StoreLinkId, StoreSet};
+use super::links::{BlockTicket, CopiesOutput, GroupLinks, LinkUse, StoreLinkId, StoreSet};
 use super::range::RangeRead;
 use crate::disk::FileName;
 use bytes::Bytes;

@@ -3,7 +3,7 @@
 use super::appends::{AppendQuorums, NewAppend};
 use super::blocks::{BlockReads, no_store_answered};
 use super::boot_files::CheckedFiles;
-use super::links::{CopiesOutput, GroupLinks, LinkUse, StoreLinkId};
+use super::links::{BlockTicket, CopiesOutput, GroupLinks, LinkUse, StoreLinkId};
 use super::presence::OwnerPresence;
 use super::search::HeadSearch;
 use super::space::SignedSpace;
@@ -13,10 +13,6 @@ use crate::instance::StoresWord;
 use tallyguard_copies::{FromStore, LinkRefusal, ToStore};
 use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::ids::{Hash, PublicKey};
-
-/// Names one [`CopiesCore::read_block`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct BlockTicket(pub(super) u64);
 
 /// One launch's side of its volume's stores.
 ///

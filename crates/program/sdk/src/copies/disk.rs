@@ -1,7 +1,7 @@
 //! Joins a [`CopiesCore`] to a volume and to a network. It has no thread of its own.
 
-use super::core::{BlockTicket, CopiesCore};
-use super::links::{CopiesOutput, StoreLinkId};
+use super::core::CopiesCore;
+use super::links::{BlockTicket, CopiesOutput, StoreLinkId};
 use crate::disk::{DiskOp, DiskResult, FileName, News};
 use crate::instance::StoresWord;
 use crate::{Completion, Disk, Error, Inbox, Options};

@@ -41,6 +41,10 @@ impl StoreLinkId {
     }
 }
 
+/// Names one [`read_block`](super::CopiesCore::read_block).
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BlockTicket(pub(super) u64);
+
 /// What a [`CopiesCore`](super::CopiesCore) needs its driver to do.
 #[derive(Debug)]
 pub enum CopiesOutput {
@@ -55,7 +59,7 @@ pub enum CopiesOutput {
     /// Give this to [`Instance::hear_stores`](crate::instance::Instance::hear_stores).
     Word(StoresWord),
     /// The end of a [`read_block`](super::CopiesCore::read_block).
-    Block(super::BlockTicket, io::Result<Vec<u8>>),
+    Block(BlockTicket, io::Result<Vec<u8>>),
     /// This machine's store has begun to refuse the launch, which an operator should see.
     Refused(PublicKey, LinkRefusal),
 }

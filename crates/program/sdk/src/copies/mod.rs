@@ -24,7 +24,7 @@ mod send_queue;
 mod space;
 mod vacancy;
 
-pub use core::{BlockTicket, CopiesCore};
+pub use core::CopiesCore;
 pub use disk::{CopiesDisk, StoreInbox, StoreNetwork};
-pub use links::{CopiesOutput, LinkUse, StoreLinkId};
+pub use links::{BlockTicket, CopiesOutput, LinkUse, StoreLinkId};
 pub use tallyguard_copies::{BEAT_INTERVAL, FromStore, LinkRefusal, ToStore};
