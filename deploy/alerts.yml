@@ -1,6 +1,6 @@
 # Prometheus rules for a mesh. Each alert says what to do, and `runbook` is a page of the manual.
 # They expect the nodes under the job `tallyguard-node`, each target with a `cell` label,
-# and agents and gateways under the job `tallyguard-relay`, with none.
+# agents and gateways under the job `tallyguard-relay`, and stores under `tallyguard-store`.
 groups:
   - name: tallyguard-availability
     rules:
@@ -294,6 +294,58 @@ groups:
             Programs complain of forged answers, which they have not acted on. Suspect a node's host, a gateway or the
             network. A host can also complain falsely.
           runbook: crates/host/relay/src/design.md#forged-answers
+
+  - name: tallyguard-copies
+    rules:
+      - alert: TallyguardCopiesShort
+        expr: tallyguard_store_volumes_short_of_copies > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} volumes of the store {{ $labels.instance }} lack a copy in some zone."
+          description: >-
+            This store lacks their latest state, or reaches no store of some other zone. One more failure stops
+            their writes. `tallyguard volume copies --fewer-than 3` names the volumes and the stores.
+          runbook: docs/operate/copies.md#count-the-copies
+      - alert: TallyguardStoreFrozen
+        expr: tallyguard_store_volumes{state="frozen"} > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The files of the store {{ $labels.instance }} prove that the mesh has lost writes.
+          description: >-
+            A recovery has started from old logs, unless this store's host forged the files. The store deletes
+            nothing of those volumes, and gives no receipts for them. Keep its disk.
+          runbook: docs/operate/recovery.md#if-a-program-reports-mesh_behind
+      - alert: TallyguardStoreDown
+        expr: up{job="tallyguard-store"} == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: The store {{ $labels.instance }} is down.
+          description: Start it again, on an empty disk if need be. If its host is gone for good, replace the host.
+          runbook: docs/operate/copies.md#replace-or-drain-a-host
+      - alert: TallyguardStoreDiskFails
+        expr: >-
+          max_over_time(tallyguard_store_disk_wait_seconds[10m]) > 10
+          or increase(tallyguard_store_disk_failures_total[10m]) > 0
+          or increase(tallyguard_store_damaged_files_total[10m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: The disk of the store {{ $labels.instance }} has stalled, failed, or changed files.
+          description: >-
+            The other zones carry its writes, and it mends itself if it can. Its log has the errors. Give the disk
+            room if it is full, and otherwise replace it.
+          runbook: docs/operate/copies.md#replace-a-disk
+      - alert: TallyguardStoreRefusesVolumes
+        expr: increase(tallyguard_store_refusals_for_room_total[10m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: The store {{ $labels.instance }} has refused a volume for a lack of room.
+          description: >-
+            The volumes' signed space is more than the store's capacity, or a program has passed its own. Compare the
+            store's reserved bytes with its capacity, and raise the host's `capacity` if its disk allows.
+          runbook: docs/operate/copies.md#set-up-the-stores
 
   - name: tallyguard-attacks
     rules:

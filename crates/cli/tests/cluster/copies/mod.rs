@@ -3,6 +3,7 @@
 mod clients;
 mod losses;
 mod manual;
+mod mending;
 mod signing;
 mod takeovers;
 
