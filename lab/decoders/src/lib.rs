@@ -18,6 +18,7 @@ mod servers;
 mod session;
 pub mod signed_contents;
 mod store_links;
+mod stores;
 mod volume;
 
 /// One decoder.
@@ -67,6 +68,9 @@ pub const TARGETS: &[Target] = &[
     operator::CONFIG,
     operator::VOLUME_LIST,
     operator::REGISTER,
+    stores::TO_STORE,
+    stores::FROM_STORE,
+    stores::STORE_LABEL,
 ];
 
 /// The body of the fuzz target called `name`.

@@ -2,20 +2,20 @@
 
 use super::{await_copies, kv_on, on_host, with_hosts};
 use crate::node::{http_get, metric};
-use crate::support::{Load, Local, Program, Signal, SmallDisk, copy_files, eventually, run, signal};
+use crate::support::{Load, Local, SmallDisk, copy_files, eventually, run};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 /// The directory of the mesh's one volume, in this host's store.
-fn shelf(mesh: &Local, host: usize) -> PathBuf {
+pub fn shelf(mesh: &Local, host: usize) -> PathBuf {
     let volume = run(&mut mesh.command(&["volume", "inspect", "ledger", "--json"])).ok().json();
     mesh.local.hosts()[host].data_dir.join(volume["id"].as_str().unwrap())
 }
 
 /// Each file's bytes, without the zeros that a log has ahead of its data.
-fn contents(shelf: &PathBuf) -> Option<BTreeMap<String, Vec<u8>>> {
+pub fn contents(shelf: &Path) -> Option<BTreeMap<String, Vec<u8>>> {
     let read = |entry: std::io::Result<fs::DirEntry>| {
         let (entry, is_data) = (entry.ok()?, |byte: &u8| *byte != 0);
         let mut bytes = fs::read(entry.path()).ok()?;
@@ -26,17 +26,17 @@ fn contents(shelf: &PathBuf) -> Option<BTreeMap<String, Vec<u8>>> {
 }
 
 /// Stores notice damage by themselves within a minute, and at once when their copies are counted.
-fn await_equal_copies(mesh: &Local) -> BTreeMap<String, Vec<u8>> {
+pub fn await_equal_copies(mesh: &Local) -> BTreeMap<String, Vec<u8>> {
     let shelves = [0, 1, 2].map(|host| shelf(mesh, host));
     eventually("the three copies are the same", || {
         await_copies(mesh, "ledger", 3);
-        let [first, second, third] = shelves.each_ref().map(contents);
+        let [first, second, third] = shelves.each_ref().map(|it| contents(it));
         first.filter(|it| Some(it) == second.as_ref() && second == third)
     })
 }
 
 /// Enough to make a checkpoint.
-fn write(mesh: &Local, round: usize) {
+pub fn write(mesh: &Local, round: usize) {
     let mut kv = kv_on(mesh, "ledger", round % 3);
     (0..300).for_each(|key| _ = kv.put(&(key % 20).to_string(), &round.to_string().repeat(200)));
     assert_eq!(kv.finish(), Some(0));
@@ -48,7 +48,7 @@ fn store_metric(mesh: &Local, host: usize, series: &str) -> u64 {
     metric(address, &format!("store_{series}"))
 }
 
-fn await_metric(mesh: &Local, host: usize, series: &str, is_wanted: impl Fn(u64) -> bool) {
+pub fn await_metric(mesh: &Local, host: usize, series: &str, is_wanted: impl Fn(u64) -> bool) {
     eventually(series, || is_wanted(store_metric(mesh, host, series)).then_some(()));
 }
 
@@ -179,29 +179,4 @@ fn a_store_counts_its_short_volumes_and_the_alerts_and_guide_name_its_real_metri
     let (_, exposed) = http_get(mesh.local.hosts()[0].metrics, "/metrics");
     assert_eq!(names(include_str!("../../../../../docs/operate/monitoring.md")), names(&exposed));
     assert!(names(include_str!("../../../../../deploy/alerts.yml")).is_subset(&names(&exposed)));
-}
-
-#[test]
-fn stores_keep_every_file_after_a_recovery_that_has_lost_writes() {
-    let mesh = with_hosts(3);
-    write(&mesh, 0);
-    let pids = Vec::from_iter((0..3).map(|seat| mesh.node_pid(seat)));
-    pids.iter().for_each(|&pid| crate::support::freeze(pid));
-    let old_logs = mesh.copy_disks();
-    pids.iter().for_each(|&pid| signal(pid, Signal::CONT));
-    write(&mesh, 1);
-    let (files, shelves) = (await_equal_copies(&mesh), [0, 1, 2].map(|host| shelf(&mesh, host)));
-    mesh.cut_power_under(Load::start([]));
-    mesh.restore_disks(&old_logs, 0..3);
-    mesh.plan().ok();
-    mesh.sign_and_apply();
-
-    // One store has only its disk to go by.
-    mesh.local.hosts()[0].start().unwrap();
-    Program::start(&mut on_host(&mesh, "kv", "ledger", 0)).refused("mesh_behind", 5);
-    for (host, shelf) in shelves.iter().enumerate() {
-        await_metric(&mesh, host, r#"volumes{state="frozen"}"#, |count| count == 1);
-        let kept = contents(shelf).unwrap();
-        assert!(files.iter().all(|(name, bytes)| name == "manifests" || kept[name] == *bytes));
-    }
 }

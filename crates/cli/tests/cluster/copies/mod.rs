@@ -4,6 +4,7 @@ mod clients;
 mod losses;
 mod manual;
 mod mending;
+pub mod mending;
 mod signing;
 mod takeovers;
 

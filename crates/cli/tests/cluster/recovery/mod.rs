@@ -30,6 +30,7 @@ mod spares;
 mod spent_orders;
 mod unconfirmed;
 mod unwritten_founders;
+mod stores;
 mod witness;
 
 use crate::support::{Load, Local, Mesh, Outcome, Signal, Written, run};
