@@ -34,16 +34,21 @@ struct StoredFixture {
 static STORED: LazyLock<StoredFixture> = LazyLock::new(|| {
     let (bed, cell) = (&FIXTURE.bed, &FIXTURE.cell.charter);
     let (store, group) = (bed.launch_store(cell, 0), bed.group(1, &[0, 1, 2]));
-    let attest = |it: tallyguard_protocol::token::Credentials| LinkPeer::attest(&it.token, &store).unwrap();
+    let attest =
+        |it: tallyguard_protocol::token::Credentials| LinkPeer::attest(&it.token, &store).unwrap();
     let LinkPeer::Program(owner) = attest(bed.launch_with_copies(cell, 0, "copied", &group)) else {
         unreachable!("it is a program")
     };
     let hash = Hash::of_image(CHECKPOINT_BYTES);
     let checkpoint = Listed { file: CHECKPOINT, length: CHECKPOINT_BYTES.len() as u64, hash };
-    let inventory = Inventory { files: vec![checkpoint], mark: EPOCH, group: Some(owner.volume.group_id()) };
-    let (fixed, inventory) = Clear { counter: LOG.counter, acked: None, inventory: Some(inventory) }.encode();
+    let inventory =
+        Inventory { files: vec![checkpoint], mark: EPOCH, group: Some(owner.volume.group_id()) };
+    let (fixed, inventory) =
+        Clear { counter: LOG.counter, acked: None, inventory: Some(inventory) }.encode();
     let header = [&block::preamble(&[1; 32])[..], &block::framing(32), &[0; 32], &[2; 16]].concat();
-    let log = [&header[..], &block::framing(fixed.len() + inventory.len()), &fixed, &inventory, &[3; 16]].concat();
+    let log =
+        [&header[..], &block::framing(fixed.len() + inventory.len()), &fixed, &inventory, &[3; 16]]
+            .concat();
     let head = LogChain::new(owner.volume.id(), LOG).extend(Digest::EMPTY, LOG.counter, &log);
     let (peer, machine) = (attest(bed.launch_store(cell, 1)), store.identity().machine);
     StoredFixture { owner: *owner, peer, machine, log, head, checkpoint }
@@ -62,10 +67,20 @@ struct InstantStore {
 impl InstantStore {
     fn new(head: Digest) -> Self {
         let (machine, authority) = (STORED.machine, FIXTURE.authority().clone());
-        let settings = CoreSettings { machine, authority, capacity: u64::MAX, seed: 0, periods: Default::default() };
+        let settings = CoreSettings {
+            machine,
+            authority,
+            capacity: u64::MAX,
+            seed: 0,
+            periods: Default::default(),
+        };
         let (core, shelf) = (StoreCore::new(settings, Duration::ZERO), MemoryShelf::default());
         let mut store = Self { core, shelf, head, now: Duration::ZERO, asked: None };
-        let callers = [LinkPeer::Program(STORED.owner.clone().into()), STORED.peer.clone(), LinkPeer::Visitor];
+        let callers = [
+            LinkPeer::Program(STORED.owner.clone().into()),
+            STORED.peer.clone(),
+            LinkPeer::Visitor,
+        ];
         for (link, peer) in (0..).map(LinkNumber).zip(callers) {
             store.give(StoreInput::Accepted { link, peer });
         }
@@ -80,18 +95,33 @@ impl InstantStore {
             let input = match output {
                 StoreOutput::Send { message: FromStore::Receipt { digest, .. }, .. } => {
                     // An owner's later word may have let the store delete an earlier state.
-                    assert!(self.shelf.verify(volume, digest).is_ok() || !self.core.holds(volume, digest));
+                    assert!(
+                        self.shelf.verify(volume, digest).is_ok()
+                            || !self.core.holds(volume, digest)
+                    );
                     continue;
                 }
-                StoreOutput::ToPeer { machine, message: it @ (ToStore::Locate { .. } | ToStore::Read { .. }) } => {
+                StoreOutput::ToPeer {
+                    machine,
+                    message: it @ (ToStore::Locate { .. } | ToStore::Read { .. }),
+                } => {
                     self.asked = Some((machine, it));
                     continue;
                 }
                 StoreOutput::Dial(machine) => StoreInput::PeerUp(machine),
-                StoreOutput::Disk(job) => StoreInput::Disk { ticket: job.ticket, result: self.shelf.run(&job.op) },
+                StoreOutput::Disk(job) => {
+                    StoreInput::Disk { ticket: job.ticket, result: self.shelf.run(&job.op) }
+                }
                 StoreOutput::ReadHead { volume, ticket } => {
-                    let (counter, digest, owner) = (LOG.counter, self.head, Some(STORED.owner.launch));
-                    let head = ReadHead::Live(Record { counter, digest, owner, epoch: EPOCH, ..Record::UNBORN });
+                    let (counter, digest, owner) =
+                        (LOG.counter, self.head, Some(STORED.owner.launch));
+                    let head = ReadHead::Live(Record {
+                        counter,
+                        digest,
+                        owner,
+                        epoch: EPOCH,
+                        ..Record::UNBORN
+                    });
                     StoreInput::Head(HeadReading { volume: volume.id(), ticket, head })
                 }
                 _ => continue,
@@ -155,7 +185,15 @@ pub const TO_STORE: Target = Target {
             (0, append(LOG, 0, &STORED.log[..50], Completes::Nothing)),
             (0, append(CHECKPOINT, 0, &CHECKPOINT_BYTES[..5], Completes::Nothing)),
             (0, append(LOG, 40, &STORED.log[40..], Completes::State(head))),
-            (0, append(CHECKPOINT, 5, &CHECKPOINT_BYTES[5..], Completes::File(STORED.checkpoint.hash))),
+            (
+                0,
+                append(
+                    CHECKPOINT,
+                    5,
+                    &CHECKPOINT_BYTES[5..],
+                    Completes::File(STORED.checkpoint.hash),
+                ),
+            ),
             (0, ToStore::Beat { acked }),
             (0, ToStore::Substitute),
             (1, ToStore::Locate { volume, head }),
@@ -196,17 +234,28 @@ pub const FROM_STORE: Target = Target {
         let mut store = InstantStore::new(STORED.head);
         for (_, mut message) in messages(bytes) {
             let Some((machine, asked)) = &store.asked else { break };
-            if let (FromStore::Bytes { id, .. }, ToStore::Read { id: wanted, .. }) = (&mut message, asked) {
+            if let (FromStore::Bytes { id, .. }, ToStore::Read { id: wanted, .. }) =
+                (&mut message, asked)
+            {
                 *id ^= wanted;
             }
             store.give(StoreInput::FromPeer { machine: *machine, message });
             store.pass(Duration::from_millis(50));
         }
         for file in store.shelf.files(STORED.owner.volume.id()) {
-            let read = tallyguard_store_core::VolumeOp::Read { file, offset: 0, length: 1000, is_cold: false };
+            let read = tallyguard_store_core::VolumeOp::Read {
+                file,
+                offset: 0,
+                length: 1000,
+                is_cold: false,
+            };
             let genuine = if file == LOG { &STORED.log } else { CHECKPOINT_BYTES };
             let kept = store.shelf.run(&ShelfOp::On(STORED.owner.volume.id(), read)).unwrap();
-            assert_eq!(kept, ShelfReply::Bytes(genuine.to_vec().into()), "it has kept forged bytes");
+            assert_eq!(
+                kept,
+                ShelfReply::Bytes(genuine.to_vec().into()),
+                "it has kept forged bytes"
+            );
         }
         store.holds_the_volume()
     },

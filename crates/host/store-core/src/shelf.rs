@@ -34,7 +34,7 @@ pub enum VolumeOp {
     Open(Bytes),
     /// Makes the directory if there is none, and gives it this label, durably.
     Label(Bytes),
-    /// Answered with `Files`. It fails if the label is gone.
+    /// Answered with `Files`. It fails if the label is gone or has changed.
     Look,
     /// Answered with `Bytes`, which are short at the file's end.
     Read {

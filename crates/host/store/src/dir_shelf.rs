@@ -35,6 +35,8 @@ pub struct DirShelf {
 struct VolumeShelf {
     dir: Dir,
     marks: Mutex<HashMap<FileName, ChangeMark>>,
+    /// What the label should hold. It is locked while the label is replaced.
+    label: Mutex<Bytes>,
 }
 
 /// How a file looked when the shelf last changed it or looked at it.
@@ -98,8 +100,8 @@ impl DirShelf {
             Ok(()) | Err(Errno::EXIST) => parent.sync()?,
             Err(error) => return Err(error.into()),
         }
-        let shelf =
-            Arc::new(VolumeShelf { dir: self.subdirectory(&name)?, marks: Mutex::default() });
+        let (dir, marks, label) = (self.subdirectory(&name)?, Mutex::default(), Mutex::default());
+        let shelf = Arc::new(VolumeShelf { dir, marks, label });
         lock(&self.volumes).insert(volume, shelf.clone());
         Ok(shelf)
     }
@@ -157,28 +159,35 @@ impl VolumeShelf {
             }
         }
         match read_label(&self.dir) {
-            Ok(old) if old == label => {}
-            // A full disk must not keep the store from serving what it has.
-            Ok(_) => _ = self.label(label),
+            Ok(old) => {
+                *lock(&self.label) = old.clone();
+                // A full disk must not keep the store from serving what it has.
+                _ = (old != label).then(|| self.label(label));
+            }
             Err(_) => self.label(label)?,
         }
         directory.sync()?;
         self.look()
     }
 
-    fn label(&self, label: &[u8]) -> io::Result<()> {
+    fn label(&self, label: &Bytes) -> io::Result<()> {
         let (draft, directory) = (format!("{LABEL}{DRAFT_SUFFIX}"), self.dir.prepare_sync()?);
         self.dir.remove_if_present(&draft)?;
         let file = self.dir.create(&draft)?;
         file.write_all_at(label, 0)?;
         file.sync_data()?;
+        let mut expected = lock(&self.label);
         self.dir.rename(&draft, LABEL)?;
+        *expected = label.clone();
+        drop(expected);
         directory.sync()
     }
 
     fn look(&self) -> io::Result<Vec<ShelvedFile>> {
         self.dir.check_in_place()?;
-        self.dir.open(LABEL)?;
+        if *lock(&self.label) != read_label(&self.dir)? {
+            return Err(io::Error::other(format!("{:?} has changed", self.dir.path().join(LABEL))));
+        }
         let mut files = Vec::new();
         for name in self.dir.list()? {
             let Some(file) = FileName::parse(&name) else { continue };

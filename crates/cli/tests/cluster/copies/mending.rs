@@ -75,9 +75,15 @@ fn an_idle_volumes_copy_is_mended_whatever_is_done_to_it_and_whether_or_not_its_
             &|| {
                 let older = copy_files(&old, &mesh.scratch(&format!("older-{is_running}")));
                 let flags = rustix::fs::RenameFlags::EXCHANGE;
-                rustix::fs::renameat_with(rustix::fs::CWD, &older, rustix::fs::CWD, &shelf, flags).unwrap();
+                rustix::fs::renameat_with(rustix::fs::CWD, &older, rustix::fs::CWD, &shelf, flags)
+                    .unwrap();
             },
-            &|| sound.keys().filter(|it| *it != "manifests").for_each(|it| fs::remove_file(shelf.join(it)).unwrap()),
+            &|| {
+                sound
+                    .keys()
+                    .filter(|it| *it != "manifests")
+                    .for_each(|it| fs::remove_file(shelf.join(it)).unwrap())
+            },
             &|| flip(".log"),
             &|| flip(".checkpoint"),
             &|| fs::File::options().write(true).open(named(".log")).unwrap().set_len(200).unwrap(),
@@ -151,7 +157,8 @@ fn a_disk_that_hangs_holds_up_no_write_and_no_link() {
     let hung = disk.hang();
     eventually("the store shows that its disk hangs", || {
         let (_, text) = http_get(mesh.local.hosts()[0].metrics, "/metrics");
-        let wait = text.lines().find_map(|it| it.strip_prefix("tallyguard_store_disk_wait_seconds "));
+        let wait =
+            text.lines().find_map(|it| it.strip_prefix("tallyguard_store_disk_wait_seconds "));
         (wait?.parse::<f64>().unwrap() > 1.5).then_some(())
     });
     load.progress(50);
@@ -165,7 +172,12 @@ fn a_disk_that_hangs_holds_up_no_write_and_no_link() {
 fn a_store_counts_its_short_volumes_and_the_alerts_and_guide_name_its_real_metrics() {
     fn names(text: &str) -> BTreeSet<&str> {
         let words = text.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
-        let stem = |name| ["_bucket", "_count", "_sum", "_total"].iter().find_map(|it| str::strip_suffix(name, it)).unwrap_or(name);
+        let stem = |name| {
+            ["_bucket", "_count", "_sum", "_total"]
+                .iter()
+                .find_map(|it| str::strip_suffix(name, it))
+                .unwrap_or(name)
+        };
         words.filter_map(|word| word.strip_prefix("tallyguard_store_")).map(stem).collect()
     }
     let mesh = with_hosts(3);

@@ -32,7 +32,11 @@ fn fencings_are_counted_and_the_alerts_and_guide_name_real_metrics() {
 
     let (_, exposed) = http_get(nodes[0].addresses.metrics, "/metrics");
     let exposed = metric_names(&exposed);
-    let of_nodes = |text| metric_names(text).into_iter().filter(|name| !name.starts_with("relay_") && !name.starts_with("store_"));
+    let of_nodes = |text| {
+        metric_names(text)
+            .into_iter()
+            .filter(|name| !name.starts_with("relay_") && !name.starts_with("store_"))
+    };
     assert_eq!(of_nodes(GUIDE).collect::<BTreeSet<_>>(), exposed);
     of_nodes(ALERTS).for_each(|name| assert!(exposed.contains(name), "no metric {name}"));
 }

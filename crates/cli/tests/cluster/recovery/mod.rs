@@ -28,9 +28,9 @@ mod signatures;
 mod slow_disks;
 mod spares;
 mod spent_orders;
+mod stores;
 mod unconfirmed;
 mod unwritten_founders;
-mod stores;
 mod witness;
 
 use crate::support::{Load, Local, Mesh, Outcome, Signal, Written, run};

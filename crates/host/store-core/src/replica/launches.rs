@@ -243,7 +243,10 @@ impl Replica {
             if is_whole {
                 around.totals.receipts += 1;
                 around.send(link, FromStore::Receipt { digest, log: None });
-                self.whole_at = Some((counter_of(digest), around.now));
+                // A store that lags is never whole at the latest ack, but is at earlier ones.
+                if counter_of(digest) <= acked {
+                    self.whole_at = Some((counter_of(digest), around.now));
+                }
             }
             !is_whole && counter_of(digest) >= acked
         });
