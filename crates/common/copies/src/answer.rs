@@ -4,7 +4,7 @@ use crate::{MAX_PIECE, MAX_VOLUMES_LISTED, StoreMessage};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::fmt;
-use tallyguard_layout::{FileName, Listed};
+use tallyguard_layout::{FileName, GroupId, Listed};
 use tallyguard_protocol::ids::{Digest, Hash, PublicKey, VolumeId};
 
 /// A message from a store.
@@ -80,6 +80,26 @@ pub enum FromStore {
     /// The store misses the owner's beats, and the mesh has just answered it. So an owner that waits for
     /// the mesh should ask again now, or a standby will take over.
     Missed,
+    /// The answer to `AskCover`.
+    Covered {
+        /// The question's.
+        id: u64,
+        /// The volume.
+        volume: VolumeId,
+        /// None unless the store holds that head, or the head that has since replaced it.
+        cover: Option<Cover>,
+    },
+    /// The manifests of an offered volume, whose group no longer has the peer.
+    Superseded(Bytes),
+}
+
+/// A home's word that it holds a head.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cover {
+    /// The group that the head names.
+    pub group: GroupId,
+    /// The volume's owner has a link to the home.
+    pub has_owner: bool,
 }
 
 /// Why a store gives no receipt for a head.

@@ -7,7 +7,7 @@
 //! | Caller | Its link | It may send |
 //! |---|---|---|
 //! | A launch of a program | Attested, and for its own volume alone | The kinds from `Ask` to `Watch` |
-//! | A store of the same group | Attested | `Read`, `Suspect`, `Locate`, `Offer` and `Introduce` |
+//! | A store of the same group | Attested | `Read`, `Suspect`, `Locate`, `Offer`, `Introduce` and `AskCover` |
 //! | A tool | Not attested | `Count` and `Survey` |
 //!
 //! Nothing that a store has said outlives its link: the store may since have lost its disk.
@@ -17,7 +17,7 @@
 mod answer;
 mod request;
 
-pub use answer::{CopyStatus, FromStore, LinkRefusal, Shortfall, Vacancy};
+pub use answer::{CopyStatus, Cover, FromStore, LinkRefusal, Shortfall, Vacancy};
 pub use request::{Completes, FilePiece, ToStore};
 
 use serde::Serialize;

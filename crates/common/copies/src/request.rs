@@ -92,6 +92,15 @@ pub enum ToStore {
         /// The last volume of the previous answer.
         after: Option<VolumeId>,
     },
+    /// A peer that wants to give up its copy asks a home the same as `Count`. Answered with `Covered`.
+    AskCover {
+        /// The peer's name for this question.
+        id: u64,
+        /// The volume.
+        volume: VolumeId,
+        /// Its head.
+        head: Digest,
+    },
 }
 
 /// Part of a file. A store ignores the bytes that it has already, so a new link may start a file again.

@@ -137,6 +137,8 @@ pub enum Bug {
     StoreMendsUnchecked,
     StoreDeletesUnderItsOwnTip,
     StoreNeverFreezes,
+    StoreLeavesWithoutTheHomes,
+    StoreLeavesPastTheHead,
     VacantWithoutTheMesh,
 }
 

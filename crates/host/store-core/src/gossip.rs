@@ -58,7 +58,20 @@ impl StoreCore {
         }
     }
 
-    pub(crate) fn answer_offer(&mut self, link: LinkNumber, volumes: Vec<(VolumeId, GroupId)>) {
+    pub(crate) fn answer_offer(
+        &mut self,
+        link: LinkNumber,
+        from: PublicKey,
+        volumes: Vec<(VolumeId, GroupId)>,
+    ) {
+        // No offer would ever tell a store that it has been dropped from a group.
+        let known = volumes
+            .iter()
+            .filter_map(|(id, group)| Some((&self.volumes.get(id)?.manifests, group)));
+        let moved = known.filter(|(it, group)| !it.lists(from) && **group < it.latest().group_id());
+        for (manifests, _) in moved.take(MAX_INTRODUCTIONS) {
+            self.around.send(link, FromStore::Superseded(manifests.label()));
+        }
         let is_new = |(id, group): &(VolumeId, GroupId)| {
             self.volumes.get(id).is_none_or(|it| it.manifests.lacks(*group))
         };

@@ -22,7 +22,7 @@ pub const MAX_LABEL: usize = 1 << 20;
 pub(crate) struct KnownManifests {
     manifests: Vec<Arc<CopiedVolume>>,
     /// The group of the last head that was verified.
-    settled: Option<GroupId>,
+    pub settled: Option<GroupId>,
 }
 
 /// The manifests in a label, or in a peer's introduction, that `authority` has signed.

@@ -16,6 +16,7 @@ pub struct MemoryShelf(Mutex<ShelfContents>);
 struct ShelfContents {
     volumes: BTreeMap<VolumeId, MemoryDirectory>,
     is_full: bool,
+    changes: u64,
 }
 
 #[derive(Debug, Clone, Default)]
@@ -51,8 +52,8 @@ impl MemoryShelf {
 
     /// Goes back to a snapshot.
     pub fn restore(&self, snapshot: &Self) {
-        let contents = snapshot.contents().clone();
-        *self.contents() = contents;
+        let volumes = snapshot.contents().volumes.clone();
+        self.contents().volumes = volumes;
     }
 
     /// While it is full, every write fails.
@@ -83,6 +84,11 @@ impl MemoryShelf {
             .collect()
     }
 
+    /// How many operations may have changed it, so that an audit can be skipped while none has.
+    pub fn changes(&self) -> u64 {
+        self.contents().changes
+    }
+
     /// What all files and drafts take.
     pub fn bytes(&self) -> u64 {
         let contents = self.contents();
@@ -102,10 +108,11 @@ impl MemoryShelf {
 
 impl Shelf for MemoryShelf {
     fn run(&self, op: &ShelfOp) -> io::Result<ShelfReply> {
-        let ShelfContents { volumes, is_full } = &mut *self.contents();
+        let ShelfContents { volumes, is_full, changes } = &mut *self.contents();
         let ShelfOp::On(volume, op) = op else {
             return Ok(ShelfReply::Labels(volumes.values().map(|it| it.label.clone()).collect()));
         };
+        *changes += u64::from(!matches!(op, VolumeOp::Look | VolumeOp::Read { .. }));
         match op {
             VolumeOp::Write { .. } | VolumeOp::Splice(..) if *is_full => {
                 Err(ErrorKind::StorageFull.into())

@@ -255,13 +255,21 @@ impl StoreCore {
                 let log = self.readable(caller, volume).and_then(|it| it.locate(head));
                 self.around.send(link, FromStore::Located { volume, head, log });
             }
-            (Peer(_), ToStore::Offer(volumes)) => self.answer_offer(link, volumes),
+            (Peer(machine), ToStore::Offer(volumes)) => self.answer_offer(link, machine, volumes),
+            (Peer(_), ToStore::AskCover { id, volume, head }) => {
+                // Too many at once must not end the link. The peer will ask again.
+                if self.volumes.contains_key(&volume) && self.around.owe_if_idle(link) {
+                    self.with(volume, |it, around| it.count(link, head, Some(id), around.now));
+                } else {
+                    self.around.send(link, FromStore::Covered { id, volume, cover: None });
+                }
+            }
             (Peer(machine), ToStore::Introduce { warrant, is_needed }) => {
                 self.take_introduction(machine, &warrant, is_needed);
             }
             (Tool, ToStore::Count { volume, head }) if self.volumes.contains_key(&volume) => {
                 self.around.owe(link, 0)?;
-                self.with(volume, |it, around| it.count(link, head, around.now));
+                self.with(volume, |it, around| it.count(link, head, None, around.now));
             }
             (Tool, ToStore::Count { volume, .. }) => {
                 let (lacks, status) = (Some(Shortfall::Nothing), None);
@@ -292,6 +300,12 @@ impl StoreCore {
             FromStore::Located { volume, head, log } => {
                 self.with(volume, |it, around| it.located(machine, head, log, around));
             }
+            FromStore::Covered { id, volume, cover } => {
+                self.with(volume, |it, _| {
+                    cover.into_iter().for_each(|cover| it.covered(machine, id, cover))
+                });
+            }
+            FromStore::Superseded(label) => self.take_introduction(machine, &label, false),
             FromStore::Unknown(volumes) => self.introduce(machine, volumes),
             _ => self.around.peers.hang_up(machine, self.around.now, &mut self.around.outputs),
         }

@@ -67,6 +67,10 @@ impl Surroundings {
             self.totals.refusals_for_room += 1;
         }
         self.send(link, FromStore::Refused(why));
+        self.close(link);
+    }
+
+    pub fn close(&mut self, link: LinkNumber) {
         self.outputs.push_back(StoreOutput::Close(link));
         self.links.remove(&link);
     }
@@ -89,6 +93,12 @@ impl Surroundings {
         (link.reads, link.read_bytes) = (link.reads + 1, link.read_bytes + bytes as usize);
         let is_within = link.reads <= MAX_READS && link.read_bytes <= MAX_READ_BYTES;
         is_within.then_some(()).ok_or(LinkRefusal::BadRequest)
+    }
+
+    /// The same, for one with a short answer, unless that would leave little room for the link's reads.
+    pub fn owe_if_idle(&mut self, link: LinkNumber) -> bool {
+        self.links.get(&link).is_some_and(|it| it.reads < MAX_READS / 2)
+            && self.owe(link, 0).is_ok()
     }
 
     /// Answers such a request, unless its link has ended.

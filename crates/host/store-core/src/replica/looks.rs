@@ -8,7 +8,7 @@ use crate::surroundings::{NextWake, Surroundings};
 use crate::{LinkNumber, ShelvedFile, VolumeOp};
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tallyguard_copies::{FromStore, Shortfall};
+use tallyguard_copies::{Cover, FromStore, Shortfall};
 use tallyguard_layout::{FileKind, FileName, counter_of};
 use tallyguard_protocol::ids::Digest;
 
@@ -34,6 +34,8 @@ pub(super) struct FreshLook(u64);
 #[derive(Debug, Clone, Copy)]
 pub(super) struct ToolQuestion {
     link: LinkNumber,
+    /// The name of the question, if a peer that wants to leave has asked it.
+    cover: Option<u64>,
     head: Digest,
     look: FreshLook,
     deadline: Duration,
@@ -105,12 +107,12 @@ impl Replica {
             })
     }
 
-    pub fn count(&mut self, link: LinkNumber, head: Digest, now: Duration) {
+    pub fn count(&mut self, link: LinkNumber, head: Digest, cover: Option<u64>, now: Duration) {
         if self.heads.digest().is_none_or(|known| counter_of(known) < counter_of(head)) {
             self.heads.poll_soon();
         }
         let (look, deadline) = (self.looks.want(), now + COUNT_PATIENCE);
-        self.counts.push(ToolQuestion { link, head, look, deadline });
+        self.counts.push(ToolQuestion { link, cover, head, look, deadline });
     }
 
     pub(super) fn answer_tools(&mut self, around: &mut Surroundings, wake: &mut NextWake) {
@@ -121,6 +123,14 @@ impl Replica {
             };
             if lacks == Some(Shortfall::Mending) && !wake.is_due(question.deadline) {
                 self.counts.push(question);
+            } else if let Some(id) = question.cover {
+                let group =
+                    self.manifests.settled.or((question.head == Digest::EMPTY)
+                        .then(|| self.manifests.latest().group_id()));
+                let has_owner = self.launches.values().any(|it| it.is_owner());
+                let cover =
+                    group.filter(|_| lacks.is_none()).map(|group| Cover { group, has_owner });
+                around.answer(question.link, 0, FromStore::Covered { id, volume: self.id, cover });
             } else {
                 let status = Some(self.status(around.now));
                 around.answer(

@@ -9,6 +9,7 @@ mod files;
 mod heads;
 mod inflow;
 mod launches;
+mod leaving;
 mod log_index;
 mod looks;
 mod sweep;
@@ -23,6 +24,7 @@ use files::Holdings;
 use heads::HeadWatch;
 use inflow::Inflow;
 use launches::LinkedLaunch;
+use leaving::Departure;
 use looks::{DirectoryLooks, ToolQuestion};
 use std::collections::BTreeMap;
 use std::io;
@@ -74,6 +76,7 @@ pub(crate) struct Replica {
     rehash_at: Duration,
     is_removing: bool,
     horizon: RecordHorizon,
+    departure: Departure,
     looks: DirectoryLooks,
     counts: Vec<ToolQuestion>,
     /// When the store will next advance it, for want of any input.
@@ -88,7 +91,7 @@ enum ReplicaStage {
     /// It reads its logs, which it must do before it asks for the head.
     Loading,
     Open,
-    /// The volume is destroyed. It erases the directory once its earlier jobs have ended.
+    /// The volume is destroyed, or has left for other stores. It erases the directory once its earlier jobs have ended.
     Doomed,
     Erasing,
     Gone,
@@ -138,6 +141,7 @@ impl Replica {
             rehash_at: around.some_time_within(periods.rehash, id),
             is_removing: false,
             horizon: RecordHorizon::default(),
+            departure: Departure::postponed(around),
             looks,
             counts: Vec::new(),
             wake_at: Duration::MAX,
@@ -145,7 +149,7 @@ impl Replica {
     }
 
     pub fn is_holder(&self) -> bool {
-        self.reserved.is_some()
+        self.reserved.is_some() && !self.departure.has_stopped()
     }
 
     pub fn is_gone(&self) -> bool {
@@ -164,7 +168,7 @@ impl Replica {
         }
         let (mut manifests, machine) = (self.manifests.clone(), around.settings.machine);
         manifests.add(manifest, is_the_owners);
-        if self.is_holder() || manifests.is_home(machine) {
+        if self.reserved.is_some() || manifests.is_home(machine) {
             self.reserve(manifests.space().max(self.reserved.unwrap_or(0)), around)?;
         }
         self.is_label_old |= manifests != self.manifests;
@@ -175,7 +179,8 @@ impl Replica {
     }
 
     pub fn stand_in(&mut self, around: &mut Surroundings) -> Result<(), LinkRefusal> {
-        if !self.is_holder() {
+        self.departure = Departure::postponed(around);
+        if self.reserved.is_none() {
             self.reserve(self.manifests.space(), around)?;
             self.heads.want(self.manifests.latest());
         }
@@ -193,10 +198,14 @@ impl Replica {
 
     /// A copy that is on the disk already is kept, whatever the room.
     fn keep(&mut self, around: &mut Surroundings) {
-        if !self.is_holder() {
+        if self.reserved.is_none() {
             self.reserved = Some(self.manifests.space());
             around.reserved = around.reserved.saturating_add(self.manifests.space());
         }
+    }
+
+    fn release(&mut self, around: &mut Surroundings) {
+        around.reserved = around.reserved.saturating_sub(self.reserved.take().unwrap_or(0));
     }
 
     fn submit(&mut self, task: DiskTask, op: VolumeOp, around: &mut Surroundings) {
@@ -227,6 +236,10 @@ impl Replica {
             }
             ReplicaStage::Loading | ReplicaStage::Open => {
                 self.stage = ReplicaStage::Open;
+                self.leave_if_covered(around, wake);
+                if self.stage != ReplicaStage::Open {
+                    return self.advance(around);
+                }
                 self.serve(around, wake);
             }
             _ => {}
@@ -283,15 +296,21 @@ impl Replica {
         self.judge_claims(around);
     }
 
-    /// Forgets all that rests on the disk.
+    /// Forgets all that rests on the disk, and ends the links that were told of it.
     fn close(&mut self, why: LinkRefusal, around: &mut Surroundings) {
         self.refuse_all(why, around);
+        self.forget_files(around);
+        self.departure = Departure::postponed(around);
+        (self.is_removing, self.is_labelling) = (false, false);
+    }
+
+    fn forget_files(&mut self, around: &mut Surroundings) {
         if let Some(VolumeChore::Fetch(fetch)) = self.end_chore(around) {
             fetch.abandon(around);
         }
         self.inflows.clear();
         (self.files, self.verified, self.mending) = Default::default();
-        (self.is_whole, self.whole_at, self.is_removing, self.is_labelling) = Default::default();
+        (self.is_whole, self.whole_at) = (false, None);
     }
 
     fn fail(&mut self, around: &mut Surroundings) {
@@ -322,7 +341,7 @@ impl Replica {
             }
             // What could not be erased is found again at the next start.
             (DiskTask::Erase, _) => {
-                around.reserved = around.reserved.saturating_sub(self.reserved.take().unwrap_or(0));
+                self.release(around);
                 self.stage = ReplicaStage::Gone;
             }
             (DiskTask::Open, _) if self.stage != ReplicaStage::Opening => {}

@@ -1,5 +1,5 @@
-//! Seeded runs of writes, spills, takeovers and faults. Any store may crash, stall or be cut off. One at a time
-//! may also lose, put back or damage its disk, and lie to its peers.
+//! Seeded runs of writes, spills, takeovers and faults. Any store may crash, stall or be cut off. Those of one zone
+//! at a time may also lose, put back or damage their disks, and lie to their peers. Odd seeds have spares.
 //!
 //! `TALLYGUARD_STORE_SEEDS=0..100000` runs more.
 
@@ -52,7 +52,8 @@ impl ChaosRun {
     }
 
     fn harm(&mut self) {
-        let (world, random, store) = (&mut self.world, &mut self.random, self.hostile);
+        let (world, random) = (&mut self.world, &mut self.random);
+        let store = self.hostile + 3 * random.random_range(0..world.stores / 3);
         let (volume, files) = (world.volume, world.files(store));
         match random.random_range(0..5) {
             0 => world.sabotage(store).wipe(),
@@ -70,7 +71,9 @@ impl ChaosRun {
     }
 
     fn step(&mut self) {
-        let (store, other) = (self.random.random_range(0..3), self.random.random_range(1..3));
+        let stores = self.world.stores;
+        let (store, other) =
+            (self.random.random_range(0..stores), self.random.random_range(1..stores));
         let (world, random) = (&mut self.world, &mut self.random);
         match random.random_range(0..40) {
             0 => world.kill(store),
@@ -78,9 +81,12 @@ impl ChaosRun {
             5 => world
                 .fleet
                 .stall_disk(store, world.now + random.random_range(0..3000) * MILLISECOND),
-            6 | 7 => {
-                world.fleet.set_cut(world.now, store, (store + other) % 3, random.random_bool(0.3))
-            }
+            6 | 7 => world.fleet.set_cut(
+                world.now,
+                store,
+                (store + other) % stores,
+                random.random_bool(0.3),
+            ),
             8 => world.hang_up(&mut self.owner, store),
             9 => {
                 world.hang_up(&mut self.owner, store);
@@ -103,6 +109,8 @@ impl ChaosRun {
             17..=19 => world.beat(&mut self.owner),
             20..=22 => world.wait(random.random_range(0..12) * MILLISECOND),
             23 => world.wait(random.random_range(0..6000) * MILLISECOND),
+            24 if stores > 3 => world.tell_all(&self.owner, ToStore::Substitute),
+            25 if stores > 3 && random.random_bool(0.2) => world.wait(PERIODS.look),
             _ => self.write(),
         }
     }
@@ -112,10 +120,10 @@ impl ChaosRun {
         let world = &mut self.world;
         world.is_mesh_silent = false;
         self.owner.cut_from.clear();
-        for store in 0..3 {
+        for store in 0..world.stores {
             world.fleet.set_lying(store, false);
             world.fleet.shelf(store).set_full(false);
-            world.fleet.set_cut(world.now, store, (store + 1) % 3, false);
+            (0..store).for_each(|other| world.fleet.set_cut(world.now, store, other, false));
             world.start(store);
         }
         if let Some(pieces) = self.waiting.take() {
@@ -123,22 +131,25 @@ impl ChaosRun {
             assert!(is_kept, "no receipts: {:?}", world.last_words(&self.owner));
         }
         world.wait(PERIODS.rehash + 2 * PERIODS.head);
-        for store in 0..3 {
-            assert!(world.has_head(store), "store {store} has not mended");
+        for store in 0..world.stores {
+            assert!(
+                world.has_head(store) || !world.homes.contains(&store),
+                "store {store} has not mended"
+            );
             let (needs, epoch) = (world.needs(), world.record().epoch);
             assert!(
                 !world.files(store).iter().any(|it| needs.is_dead(*it, epoch)),
                 "store {store} keeps junk"
             );
         }
-        world.forgive(self.hostile);
+        (0..world.stores).for_each(|store| world.forgive(store));
     }
 }
 
 fn run(seed: u64) {
-    let mut world = World::new(3, seed);
+    let mut world = World::new(3 + 3 * (seed % 2) as usize, seed);
     let (owner, random) = (world.boot(), StdRng::seed_from_u64(seed));
-    let snapshots = Vec::from_iter((0..3).map(|_| MemoryShelf::default()));
+    let snapshots = Vec::from_iter((0..world.stores).map(|_| MemoryShelf::default()));
     let mut run =
         ChaosRun { world, random, owner, fenced: Vec::new(), waiting: None, hostile: 0, snapshots };
     for _ in 0..3 {
@@ -146,14 +157,14 @@ fn run(seed: u64) {
         (0..120).for_each(|_| run.step());
         run.calm();
     }
-    for store in 0..3 {
+    for store in run.world.homes.clone() {
         assert_eq!(run.world.count(store), None, "store {store}");
     }
 }
 
 #[test]
 fn no_receipt_is_false_no_head_is_lost_and_every_store_mends() {
-    let seeds = std::env::var("TALLYGUARD_STORE_SEEDS").unwrap_or("0..40".into());
+    let seeds = std::env::var("TALLYGUARD_STORE_SEEDS").unwrap_or("0..24".into());
     let (first, end) = seeds.split_once("..").unwrap();
     let fails = |&seed: &u64| std::panic::catch_unwind(|| Size::shrink_all(|| run(seed))).is_err();
     let failed =

@@ -69,4 +69,92 @@ fn a_new_groups_stores_copy_the_volume_before_the_claim() {
         ToStore::Locate { volume, head },
     );
     assert_eq!(answer, FromStore::Located { volume, head, log: None });
+
+    // They learn of that, and give up their copies.
+    world.wait(3 * PERIODS.look);
+    for dropped in [0, 1] {
+        let census = world.fleet.core(dropped).unwrap().census();
+        assert_eq!((world.fleet.shelf(dropped).bytes(), census.reserved, census.spare), (0, 0, 0));
+    }
+}
+
+#[test]
+fn old_stores_keep_their_copies_until_a_head_names_the_new_group() {
+    let mut world = World::new(4, 0);
+    world.group = (vec![0, 1, 2], 1);
+    let owner = world.filled();
+    world.end(owner);
+    world.group = (vec![3, 1, 2], 2);
+    let _owner = world.boot();
+    world.wait(10 * PERIODS.look);
+    assert!(world.has_head(0) && world.has_head(3));
+}
+
+/// A spare that stands in for a home, which is dead.
+fn standing_in() -> (World, TestLaunch, usize, usize) {
+    let mut world = World::new(6, 0);
+    let mut owner = world.filled();
+    let ([home, ..], [spare, ..]) = places(&world, &owner);
+    world.kill(home);
+    world.send(spare, owner.links[spare].unwrap(), ToStore::Substitute);
+    world.write(&mut owner, 3);
+    assert!(world.mends(spare, 5 * SECOND));
+    (world, owner, home, spare)
+}
+
+#[test]
+fn a_spare_leaves_a_busy_volume_once_its_home_has_it_and_can_stand_in_again() {
+    let (mut world, mut owner, home, spare) = standing_in();
+    let mut keep_busy = |world: &mut World| {
+        for _ in 0..12 * PERIODS.look.as_secs() {
+            world.write(&mut owner, 1);
+            world.beat(&mut owner);
+            world.wait(SECOND / 4);
+        }
+    };
+    world.fleet.shelf(home).set_full(true);
+    world.start(home);
+    keep_busy(&mut world);
+    assert!(world.has_head(spare), "the spare has left a volume that its home lacks");
+    world.fleet.shelf(home).set_full(false);
+    keep_busy(&mut world);
+    assert_eq!(
+        (world.fleet.shelf(spare).bytes(), world.fleet.core(spare).unwrap().census().reserved),
+        (0, 0)
+    );
+    world.kill(home);
+    assert!(world.mends(spare, 2 * PERIODS.stand_in));
+}
+
+#[test]
+fn a_spare_stays_while_an_advance_may_rest_on_its_receipt() {
+    let (mut world, mut owner, home, spare) = standing_in();
+    world.beat(&mut owner);
+    let appends = Vec::from_iter(owner.pen().record(1).into_iter().map(ToStore::Append));
+    let digest = owner.pen().digest;
+    assert!(world.gather(&mut owner, &appends, digest, SECOND));
+    world.wait(SECOND);
+    world.end(owner);
+    world.start(home);
+    world.wait(10 * PERIODS.look);
+    assert!(world.has_head(home));
+    assert!(
+        world.fleet.shelf(spare).verify(world.volume, digest).is_ok(),
+        "the spare has left too soon"
+    );
+
+    // A claim ends that chance.
+    let _successor = world.boot();
+    world.wait(3 * PERIODS.look);
+    assert_eq!(world.files(spare), []);
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn leaving_too_soon_is_caught() {
+    use tallyguard_protocol::planted::Bug::*;
+    let test = a_spare_leaves_a_busy_volume_once_its_home_has_it_and_can_stand_in_again;
+    assert!(caught(StoreLeavesWithoutTheHomes, test).contains("has spoiled the head"));
+    let test = a_spare_stays_while_an_advance_may_rest_on_its_receipt;
+    assert!(caught(StoreLeavesPastTheHead, test).contains("has left too soon"));
 }

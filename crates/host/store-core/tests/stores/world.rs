@@ -37,6 +37,8 @@ pub struct World {
     /// The machines of the group that new launches have, and its number.
     pub group: (Vec<u64>, u32),
     pub volume: VolumeId,
+    /// In the group of the last launch.
+    pub homes: Vec<usize>,
     pub mesh: VolumeState,
     pub generation: u16,
     pub is_mesh_silent: bool,
@@ -49,6 +51,8 @@ pub struct World {
     closed: BTreeSet<LinkNumber>,
     pub sabotaged: BTreeSet<usize>,
     vouched: BTreeMap<Digest, BTreeSet<usize>>,
+    /// The head and the count of changes to the shelves at the last audit.
+    audited: (Digest, u64),
 }
 
 pub struct TestLaunch {
@@ -93,6 +97,7 @@ impl World {
             stores,
             now: Duration::ZERO,
             group: ((0..stores as u64).collect(), 1),
+            homes: Vec::new(),
             mesh: VolumeState::Unknown,
             generation: 0,
             is_mesh_silent: false,
@@ -103,6 +108,7 @@ impl World {
             closed: BTreeSet::new(),
             sabotaged: BTreeSet::new(),
             vouched: BTreeMap::new(),
+            audited: (Digest::EMPTY, 0),
         }
     }
 
@@ -190,10 +196,19 @@ impl World {
         }
     }
 
-    fn audit(&self) {
+    fn audit(&mut self) {
+        let state = (self.head(), (0..self.stores).map(|it| self.fleet.shelf(it).changes()).sum());
+        if std::mem::replace(&mut self.audited, state) == state {
+            return;
+        }
         let vouchers = self.vouched.get(&self.head()).into_iter().flatten();
         for &store in vouchers.filter(|it| !self.sabotaged.contains(it)) {
-            assert!(self.has_head(store), "store {store} has spoiled the head");
+            // A store that is no home may leave once every home has the head.
+            let is_covered = || {
+                !self.homes.contains(&store)
+                    && self.homes.iter().all(|it| self.has_head(*it) || self.sabotaged.contains(it))
+            };
+            assert!(self.has_head(store) || is_covered(), "store {store} has spoiled the head");
         }
     }
 
@@ -241,6 +256,9 @@ impl World {
 
     pub fn launch(&mut self) -> TestLaunch {
         let peer = self.manifest("volume", self.group.0[0], SPACE);
+        let is_home =
+            |it: &usize| peer.volume.homes().contains(&self.bed.machine(*it as u64).key.public());
+        self.homes = (0..self.stores).filter(is_home).collect();
         let cut_from =
             (0..self.stores).filter(|it| !self.group.0.contains(&(*it as u64))).collect();
         TestLaunch { peer, links: vec![None; self.stores], epoch: None, pen: None, cut_from }
