@@ -103,7 +103,7 @@ pub enum ToStore {
     },
 }
 
-/// Part of a file. A store ignores the bytes that it has already, so a new link may start a file again.
+/// Part of a file. A store takes bytes that it has already, so a new link may start a file again.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FilePiece {
     /// Its counter is at least the owner's epoch.

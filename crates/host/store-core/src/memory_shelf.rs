@@ -30,14 +30,21 @@ impl MemoryShelf {
         self.0.lock().expect("no holder panics")
     }
 
-    /// Does what a crash can leave of an operation: the first half of a write, and all of anything else.
+    /// Does what a crash can leave of an operation. Of a write that is the first half, followed by zeros if
+    /// its length is odd. Anything else is done whole.
     pub fn tear(&self, op: &ShelfOp) {
-        let mut op = op.clone();
-        if let ShelfOp::On(_, VolumeOp::Write { pieces, .. }) = &mut op {
-            let bytes = Bytes::from(pieces.concat());
-            *pieces = vec![bytes.slice(..bytes.len() / 2)];
+        let ShelfOp::On(volume, VolumeOp::Write { slot, offset, pieces }) = op else {
+            return drop(self.run(op));
+        };
+        let (bytes, slot, offset) = (Bytes::from(pieces.concat()), *slot, *offset);
+        let pieces = vec![bytes.slice(..bytes.len() / 2)];
+        if self.run(&ShelfOp::On(*volume, VolumeOp::Write { slot, offset, pieces })).is_ok()
+            && bytes.len() % 2 == 1
+            && let Some(directory) = self.contents().volumes.get_mut(volume)
+            && let Some(file) = directory.files.get_mut(&slot)
+        {
+            file.resize(file.len().max(offset as usize + bytes.len()), 0);
         }
-        _ = self.run(&op);
     }
 
     /// Loses everything.

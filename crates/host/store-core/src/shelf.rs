@@ -48,7 +48,7 @@ pub enum VolumeOp {
         is_cold: bool,
     },
     /// Writes and syncs. It fails if the file is shorter than `offset`. At offset 0 it empties a draft, or
-    /// creates a log if there is none and syncs the directory.
+    /// creates a log if there is none and syncs the directory. It may put zeros after a log's end.
     Write {
         /// The file.
         slot: FileSlot,

@@ -243,6 +243,13 @@ impl VolumeShelf {
             let mut marks = lock(&self.marks);
             let mark = marks.entry(log).or_default();
             mark.compare(&found);
+            // The store could not vouch for what lies before these bytes.
+            if mark.is_touched {
+                return Err(io::Error::other(format!(
+                    "{:?} has changed",
+                    self.dir.path().join(name)
+                )));
+            }
             mark.stamp = None;
         }
         write(&file)?;

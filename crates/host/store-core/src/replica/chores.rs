@@ -344,7 +344,10 @@ impl Replica {
 
     fn scanned(&mut self, log: FileName, index: Box<LogIndex>) {
         let kept = self.files.change(log).expect("a chore's file is not swept");
-        kept.length = kept.length.max(index.length);
+        // The zeros and the junk after the last record are not counted. A log of version 3 has no records here.
+        if index.scanner.start().is_some() {
+            kept.length = index.length;
+        }
         (kept.index, kept.unread) = (Some(index), None);
         if self.heads.is_frozen {
             self.heads.distrust(self.manifests.latest());

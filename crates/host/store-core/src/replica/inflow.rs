@@ -3,7 +3,7 @@
 //! Each file has one write outstanding, and all that comes meanwhile goes into the next. A log is always
 //! contiguous on the disk, so pieces after a gap wait here while the store fetches it.
 
-use super::files::KeptFile;
+use super::files::{KeptFile, ScanStart};
 use super::{DiskTask, Replica};
 use crate::surroundings::Surroundings;
 use crate::{FileSlot, LinkNumber, VolumeOp};
@@ -11,7 +11,7 @@ use bytes::Bytes;
 use std::collections::VecDeque;
 use std::time::Duration;
 use tallyguard_copies::{Completes, FilePiece, FromStore, LinkRefusal, MAX_PIECE, MAX_UNTAKEN};
-use tallyguard_layout::{FileKind, FileName, Listed, Scanned};
+use tallyguard_layout::{FileKind, FileName, Listed, Scanned, counter_of};
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::planted::Bug;
 
@@ -29,6 +29,8 @@ pub(super) struct Inflow {
     writing: Vec<TakenPiece>,
     records: Vec<Scanned>,
     pub is_writing: bool,
+    /// Some of a log has been written again since it was last read.
+    has_overwritten: bool,
     /// Of a checkpoint or a segment.
     draft: Option<Box<ArrivingDraft>>,
     pub written_at: Option<Duration>,
@@ -144,14 +146,6 @@ impl Replica {
         self.inflows.get_mut(&file).expect("an inflow stays while it has pieces")
     }
 
-    /// Takes the next piece, if it may join a write that has `size` bytes so far.
-    fn next_piece(&mut self, file: FileName, size: usize) -> Option<(LinkNumber, FilePiece)> {
-        let (queue, launches) = (&mut self.inflows.get_mut(&file)?.queue, &self.launches);
-        queue.pop_front_if(|(link, piece)| {
-            launches[link].may_append() && size + piece.bytes.len() <= MAX_PIECE
-        })
-    }
-
     /// Refuses to go on with a file if its next piece would take the volume past its quota.
     fn check_room(&self, file: FileName, length: u64, space: u64) -> Result<(), LinkRefusal> {
         let next = &self.inflows[&file].queue.front().expect("it has a piece").1;
@@ -170,41 +164,32 @@ impl Replica {
         space: u64,
         around: &mut Surroundings,
     ) -> Result<(), LinkRefusal> {
-        let is_blocked = |this: &Self| this.inflows[&file].has_gap(this.files.get(file));
-        while !self.inflows[&file].is_empty() {
-            if is_blocked(self) || self.files.get(file).is_some_and(|it| it.unread.is_some()) {
-                break;
-            }
-            let offset =
-                self.files.get(file).and_then(|it| it.index.as_ref()).map_or(0, |it| it.length);
-            self.check_room(file, offset, space)?;
-            let (mut pieces, mut size) = (Vec::new(), 0);
-            while !is_blocked(self)
-                && let Some((link, piece)) = self.next_piece(file, size)
-            {
-                let inflow = self.inflows.get_mut(&file).expect("it had a piece");
-                let (_, index) = self.files.growing(self.id, file);
-                inflow.writing.push(TakenPiece::of(link, &piece));
-                let bytes = past(index.length, piece);
-                index.follow(&bytes, &mut inflow.records);
-                size += bytes.len();
-                pieces.push(bytes);
-            }
-            if size == 0 || Bug::ReceiptBeforeTheSync.is_planted() {
-                self.finish_write(file, around);
-            }
-            if size > 0 {
-                self.write(FileSlot::Named(file), file, offset, pieces, around);
-            }
-            if size > 0
-                || self.inflows[&file]
-                    .queue
-                    .front()
-                    .is_some_and(|it| !self.launches[&it.0].may_append())
-            {
-                break;
-            }
+        let kept = self.files.get(file);
+        if self.inflows[&file].has_gap(kept) || kept.is_some_and(|it| it.unread.is_some()) {
+            return Ok(());
         }
+        let length = kept.and_then(|it| it.index.as_ref()).map_or(0, |it| it.length);
+        self.check_room(file, length, space)?;
+        let (inflow, launches) =
+            (self.inflows.get_mut(&file).expect("it has a piece"), &self.launches);
+        let (_, index) = self.files.growing(self.id, file);
+        let offset = inflow.queue[0].1.offset;
+        let (mut pieces, mut end) = (Vec::new(), offset);
+        // Bytes that the log has are written again, since a power cut can leave zeros in what parses as a record.
+        while let Some((link, piece)) = inflow.queue.pop_front_if(|(link, piece)| {
+            let fits = (end - offset) as usize + piece.bytes.len() <= MAX_PIECE;
+            launches[link].may_append() && piece.offset == end && fits
+        }) {
+            inflow.writing.push(TakenPiece::of(link, &piece));
+            inflow.has_overwritten |= piece.offset < length;
+            end += piece.bytes.len() as u64;
+            pieces.push(piece.bytes.clone());
+            index.follow(&past(index.length, piece), &mut inflow.records);
+        }
+        if Bug::ReceiptBeforeTheSync.is_planted() {
+            self.finish_write(file, around);
+        }
+        self.write(FileSlot::Named(file), file, offset, pieces, around);
         Ok(())
     }
 
@@ -285,6 +270,18 @@ impl Replica {
             inflow.records.drain(..).for_each(|record| index.add(record));
         }
         let mut pieces = std::mem::take(&mut inflow.writing);
+        let acked = self.heads.digest().map_or(0, counter_of);
+        let is_unknown = |piece: &TakenPiece| match piece.completes {
+            Completes::State(digest) => {
+                counter_of(digest) >= acked && self.files.find(digest).is_none()
+            }
+            _ => false,
+        };
+        if inflow.has_overwritten && pieces.iter().any(is_unknown) {
+            self.files.change(file).expect("it was just written").unread =
+                Some(ScanStart::Beginning);
+            (inflow.has_overwritten, self.may_have_chores) = (false, true);
+        }
         pieces.drain(..).for_each(|piece| self.answer_piece(file, piece, around));
         self.inflow(file).writing = pieces;
     }

@@ -7,6 +7,7 @@ use tallyguard_layout::Needs;
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::record::{CLAIM_JUMP, Command, Record, VolumeState};
 use tallyguard_protocol::store_link::LinkPeer;
+use tallyguard_store_core::{FileSlot, ShelfOp, VolumeOp};
 
 fn refusals(why: LinkRefusal) -> Vec<Option<FromStore>> {
     vec![Some(FromStore::Refused(why)); 3]
@@ -56,6 +57,24 @@ fn a_stalled_disk_delays_no_write_and_no_beat_and_the_mesh_is_not_asked() {
     assert_eq!(world.readings, readings);
     assert!(world.mends(0, 60 * SECOND));
     assert_eq!(world.fleet.core(0).unwrap().totals().mended_bytes, 0);
+}
+
+#[test]
+fn a_record_that_a_power_cut_has_torn_in_every_store_is_taken_again() {
+    for length in [300, 301] {
+        let mut world = World::new(3, 0);
+        let mut owner = world.filled();
+        let record = owner.pen().record(length);
+        let (slot, offset) = (FileSlot::Named(record[0].file), record[0].offset);
+        let write = VolumeOp::Write { slot, offset, pieces: vec![record[0].bytes.clone()] };
+        for store in 0..3 {
+            world.kill(store);
+            world.fleet.shelf(store).tear(&ShelfOp::On(world.volume, write.clone()));
+            world.start(store);
+        }
+        world.commit(&mut owner, record);
+        world.write(&mut owner, 1);
+    }
 }
 
 #[test]
