@@ -1,11 +1,11 @@
 //! What the core takes from its shell, and asks of it.
 
-use crate::replica::DiskTask;
 use crate::{ShelfOp, ShelfReply};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_copies::{FromStore, ToStore};
+use tallyguard_layout::FileName;
 use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::head_reader::HeadReading;
@@ -111,3 +111,18 @@ pub struct ShelfJob {
 /// Tells the core what a job was for.
 #[derive(Debug, Clone, Copy)]
 pub struct JobTicket(pub(crate) Option<(VolumeId, DiskTask)>);
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum DiskTask {
+    Open,
+    Label,
+    Look,
+    Append(FileName),
+    Name(FileName),
+    Chore,
+    Fetch,
+    Install,
+    Remove,
+    Erase,
+    Serve { link: LinkNumber, id: u64, file: FileName, length: u32 },
+}

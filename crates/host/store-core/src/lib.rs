@@ -10,7 +10,6 @@
 #![warn(missing_docs, clippy::missing_errors_doc)]
 
 mod counts;
-mod gossip;
 mod interface;
 mod manifests;
 mod memory_shelf;
@@ -22,6 +21,7 @@ mod surroundings;
 #[cfg(feature = "testbed")]
 pub mod testbed;
 mod turns;
+mod wake;
 
 pub use counts::{StoreCensus, StoreTotals};
 pub use interface::{

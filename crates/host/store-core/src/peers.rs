@@ -1,7 +1,7 @@
 //! The link that a store keeps to each store with which it shares a volume.
 
 use crate::StoreOutput;
-use crate::surroundings::NextWake;
+use crate::wake::NextWake;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tallyguard_copies::ToStore;

@@ -1,7 +1,6 @@
 //! What all of a store's volumes share.
 
 use crate::peers::PeerStores;
-use crate::store::StoreCaller;
 use crate::turns::ChoreTurns;
 use crate::{CoreSettings, LinkNumber, StoreOutput, StoreTotals};
 use std::collections::{BTreeMap, VecDeque};
@@ -23,6 +22,14 @@ pub(crate) struct Surroundings {
     /// A volume has lost files, so others may have too.
     pub doubts_the_disk: bool,
     last_number: u64,
+}
+
+/// Who is at the far end of a caller's link.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum StoreCaller {
+    Launch(VolumeId),
+    Peer(PublicKey),
+    Tool,
 }
 
 #[derive(Debug)]
@@ -114,26 +121,5 @@ impl Surroundings {
         let lot = blake3::hash(&[&volume.0[..], &self.settings.seed.to_le_bytes()].concat());
         let lot = u16::from_le_bytes(*lot.as_bytes().first_chunk().expect("a hash is longer"));
         self.now + period / (1 << 16) * (u32::from(lot) + 1)
-    }
-}
-
-/// The earliest of the times that something waits for.
-#[derive(Debug, Clone, Copy)]
-pub(crate) struct NextWake {
-    now: Duration,
-    pub at: Duration,
-}
-
-impl NextWake {
-    pub fn new(now: Duration) -> Self {
-        Self { now, at: Duration::MAX }
-    }
-
-    /// Whether `time` has come. If not, the wake is no later than that.
-    pub fn is_due(&mut self, time: Duration) -> bool {
-        if time > self.now {
-            self.at = self.at.min(time);
-        }
-        time <= self.now
     }
 }

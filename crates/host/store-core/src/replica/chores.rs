@@ -8,8 +8,9 @@ use super::files::{Doubt, FileProof, KeptFile, ScanStart};
 use super::log_index::LogIndex;
 use super::{DiskTask, Replica};
 use crate::VolumeOp;
-use crate::surroundings::{NextWake, Surroundings};
+use crate::surroundings::Surroundings;
 use crate::turns::CHORE_PIECE;
+use crate::wake::NextWake;
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tallyguard_layout::{FileCheck, FileKind, FileName, Listed, LogScanner, counter_of};
@@ -74,6 +75,13 @@ impl Replica {
     pub fn suspect(&mut self, file: FileName) {
         self.files.doubt(|it| it == file, Doubt::Suspected);
         self.may_have_chores = true;
+    }
+
+    pub(super) fn fetch(&mut self) -> Option<&mut Fetch> {
+        match &mut self.chore {
+            Some(VolumeChore::Fetch(fetch)) => Some(fetch),
+            _ => None,
+        }
     }
 
     pub(super) fn chore_file(&self) -> Option<FileName> {

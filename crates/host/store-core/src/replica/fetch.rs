@@ -3,12 +3,12 @@
 //! A peer's bytes go into a draft, and reach the file only once they have matched a hash that the head or the
 //! owner vouches for. So a hostile peer can waste time, but never spoil what the store has.
 
-use super::chores::VolumeChore;
 use super::files::{FileProof, ScanStart};
 use super::{DiskTask, Replica};
 use crate::peers::PEER_PATIENCE;
-use crate::surroundings::{NextWake, Surroundings};
+use crate::surroundings::Surroundings;
 use crate::turns::CHORE_PIECE;
+use crate::wake::NextWake;
 use crate::{FileSlot, VolumeOp};
 use bytes::Bytes;
 use std::time::Duration;
@@ -124,13 +124,6 @@ impl Fetch {
 }
 
 impl Replica {
-    fn fetch(&mut self) -> Option<&mut Fetch> {
-        match &mut self.chore {
-            Some(VolumeChore::Fetch(fetch)) => Some(fetch),
-            _ => None,
-        }
-    }
-
     /// Replaces the stage of the fetch, if there is one. None ends the fetch.
     fn step(
         &mut self,

@@ -1,7 +1,8 @@
 //! What a store knows of a volume's record in the mesh.
 
 use crate::StoreOutput;
-use crate::surroundings::{NextWake, Surroundings};
+use crate::surroundings::Surroundings;
+use crate::wake::NextWake;
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_layout::{Witness, counter_of};

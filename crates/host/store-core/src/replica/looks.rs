@@ -4,7 +4,8 @@
 
 use super::files::Doubt;
 use super::{DiskTask, Replica};
-use crate::surroundings::{NextWake, Surroundings};
+use crate::surroundings::Surroundings;
+use crate::wake::NextWake;
 use crate::{LinkNumber, ShelvedFile, VolumeOp};
 use std::collections::BTreeMap;
 use std::time::Duration;

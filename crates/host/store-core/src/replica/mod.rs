@@ -15,8 +15,10 @@ mod looks;
 mod sweep;
 mod vacancy;
 
+use crate::interface::DiskTask;
 use crate::manifests::KnownManifests;
-use crate::surroundings::{NextWake, Surroundings};
+use crate::surroundings::Surroundings;
+use crate::wake::NextWake;
 use crate::{JobTicket, LinkNumber, ShelfJob, ShelfOp, ShelfReply, StoreOutput, VolumeOp};
 use bytes::Bytes;
 use chores::{MendingRounds, VolumeChore};
@@ -95,21 +97,6 @@ enum ReplicaStage {
     Doomed,
     Erasing,
     Gone,
-}
-
-#[derive(Debug, Clone, Copy)]
-pub(crate) enum DiskTask {
-    Open,
-    Label,
-    Look,
-    Append(FileName),
-    Name(FileName),
-    Chore,
-    Fetch,
-    Install,
-    Remove,
-    Erase,
-    Serve { link: LinkNumber, id: u64, file: FileName, length: u32 },
 }
 
 impl Replica {

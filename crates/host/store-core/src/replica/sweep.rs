@@ -1,7 +1,8 @@
 //! Deletes what no head will ever need, and forgets old records. Nobody can order a deletion.
 
 use super::{DiskTask, Replica};
-use crate::surroundings::{NextWake, Surroundings};
+use crate::surroundings::Surroundings;
+use crate::wake::NextWake;
 use crate::{FileSlot, VolumeOp};
 use std::time::Duration;
 use tallyguard_layout::{FileName, counter_of};

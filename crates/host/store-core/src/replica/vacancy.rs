@@ -4,7 +4,7 @@
 //! one of the store's own readings until well after it, and a cell's outage starts no takeover.
 
 use super::heads::{FreshReading, HeadWatch};
-use crate::surroundings::NextWake;
+use crate::wake::NextWake;
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_copies::BEAT_INTERVAL;

@@ -15,7 +15,7 @@ use tallyguard_protocol::ids::{PublicKey, VolumeId};
 const MAX_INTRODUCTIONS: usize = 512;
 
 #[derive(Debug, Default)]
-pub(crate) struct GossipTimes {
+pub(super) struct GossipTimes {
     offers_at: Duration,
     spares_at: Duration,
     /// The spares that have been called, until the next offers or until their link ends.
@@ -29,7 +29,7 @@ impl GossipTimes {
 }
 
 impl StoreCore {
-    pub(crate) fn gossip_if_due(&mut self) {
+    pub(super) fn gossip_if_due(&mut self) {
         let (now, periods) = (self.around.now, self.around.settings.periods);
         if self.gossip.offers_at <= now {
             self.gossip.offers_at = now + periods.look;
@@ -49,7 +49,7 @@ impl StoreCore {
         }
     }
 
-    pub(crate) fn offer_to(&mut self, machine: PublicKey) {
+    pub(super) fn offer_to(&mut self, machine: PublicKey) {
         self.gossip.called.remove(&machine);
         let shared = self.volumes.iter().filter(|it| it.1.manifests.lists(machine));
         let shared = Vec::from_iter(shared.map(|(id, it)| (*id, it.manifests.latest().group_id())));
@@ -58,7 +58,7 @@ impl StoreCore {
         }
     }
 
-    pub(crate) fn answer_offer(
+    pub(super) fn answer_offer(
         &mut self,
         link: LinkNumber,
         from: PublicKey,
@@ -79,7 +79,7 @@ impl StoreCore {
         self.around.send(link, FromStore::Unknown(unknown));
     }
 
-    pub(crate) fn introduce(&mut self, machine: PublicKey, volumes: Vec<VolumeId>) {
+    pub(super) fn introduce(&mut self, machine: PublicKey, volumes: Vec<VolumeId>) {
         let shared = volumes.iter().filter_map(|id| Some((*id, self.volumes.get(id)?)));
         let mut shared = shared.filter(|it| it.1.manifests.lists(machine));
         for (_, volume) in shared.by_ref().take(MAX_INTRODUCTIONS) {
@@ -93,7 +93,7 @@ impl StoreCore {
     }
 
     /// A manifest is signed, so it matters little who passes it on. But only a member may call a spare.
-    pub(crate) fn take_introduction(&mut self, from: PublicKey, label: &[u8], is_needed: bool) {
+    pub(super) fn take_introduction(&mut self, from: PublicKey, label: &[u8], is_needed: bool) {
         let mut manifests = manifests_in(label, &self.around.settings.authority);
         // An earlier group that lacks this machine still says whom to fetch from.
         manifests.sort_by_key(|it| it.group().zone_of(self.around.settings.machine).is_none());

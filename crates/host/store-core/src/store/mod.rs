@@ -1,8 +1,10 @@
 //! The whole store: it admits volumes, and hands each input to the one that it concerns.
 
+mod gossip;
+
 use crate::manifests::manifests_in;
 use crate::replica::Replica;
-use crate::surroundings::Surroundings;
+use crate::surroundings::{StoreCaller, Surroundings};
 use crate::{
     CoreSettings, JobTicket, LinkNumber, ShelfJob, ShelfOp, ShelfReply, StoreInput, StoreOutput,
     StoreTotals,
@@ -23,21 +25,13 @@ const LABELS_PAUSE: Duration = Duration::from_secs(5);
 /// A store, with no socket, disk or clock.
 #[derive(Debug)]
 pub struct StoreCore {
-    pub(crate) around: Surroundings,
-    pub(crate) volumes: BTreeMap<VolumeId, Box<Replica>>,
+    around: Surroundings,
+    volumes: BTreeMap<VolumeId, Box<Replica>>,
     /// Each volume's [`Replica::wake_at`].
     wakes: BTreeSet<(Duration, VolumeId)>,
     /// When to read the labels, if that has failed.
     labels_at: Option<Duration>,
-    pub(crate) gossip: crate::gossip::GossipTimes,
-}
-
-/// Who is at the far end of a caller's link.
-#[derive(Debug, Clone, Copy)]
-pub(crate) enum StoreCaller {
-    Launch(VolumeId),
-    Peer(PublicKey),
-    Tool,
+    gossip: gossip::GossipTimes,
 }
 
 impl StoreCore {
@@ -103,11 +97,7 @@ impl StoreCore {
     }
 
     /// Changes a volume, if the store knows it, and lets it act.
-    pub(crate) fn with(
-        &mut self,
-        id: VolumeId,
-        change: impl FnOnce(&mut Replica, &mut Surroundings),
-    ) {
+    fn with(&mut self, id: VolumeId, change: impl FnOnce(&mut Replica, &mut Surroundings)) {
         let Some(volume) = self.volumes.get_mut(&id) else { return };
         change(volume, &mut self.around);
         let wake_at = volume.advance(&mut self.around);
@@ -176,7 +166,7 @@ impl StoreCore {
     }
 
     /// Whoever calls this must then let the volume act.
-    pub(crate) fn admit(&mut self, manifest: &Arc<CopiedVolume>) -> Result<(), LinkRefusal> {
+    fn admit(&mut self, manifest: &Arc<CopiedVolume>) -> Result<(), LinkRefusal> {
         if let Some(volume) = self.volumes.get_mut(&manifest.id()) {
             return volume.admit(manifest, false, &mut self.around);
         }
