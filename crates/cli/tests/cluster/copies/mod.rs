@@ -3,7 +3,6 @@
 mod clients;
 mod losses;
 mod manual;
-mod mending;
 pub mod mending;
 mod signing;
 mod takeovers;
