@@ -182,9 +182,10 @@ impl Conductor<'_> {
 
     /// Each host floods a gateway, if there is one, and every node of a cell.
     fn flood(&self, hosts: &[usize], with: Flooding, span: &Span) -> Result<()> {
-        let Setup { site, signals, part, run, .. } = self.setup;
+        let Setup { site, signals, run, .. } = self.setup;
         let recorded = signals.recorded.lock().expect("no holder of the lock panics").clone();
-        let hosts: Vec<usize> = hosts.iter().copied().filter(|&host| part.has_host(host)).collect();
+        let hosts: Vec<usize> =
+            hosts.iter().copied().filter(|&host| self.setup.has_host(host)).collect();
         let mut floods = Vec::new();
         // Junk is nobody's. What is valid comes from one machine, which then has a thread to itself.
         let together = if with == Flooding::Junk { hosts.len().div_ceil(FLOOD_THREADS) } else { 1 };

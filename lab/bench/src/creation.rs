@@ -64,12 +64,10 @@ impl Setup<'_> {
         let ticket = EntryTicket::of_request(BENCHMARK_PROGRAM);
         let enter = |(number, cell): (usize, _)| {
             let Some(tag) = site.cells[number].tag else { return Ok(()) };
-            let is_ours = |&it: &usize| {
-                self.cell_of(it) == number && self.part.has_host(workload.host_of(it))
-            };
+            let is_ours =
+                |&it: &usize| self.cell_of(it) == number && self.has_host(workload.host_of(it));
             let programs = (0..workload.fleet.programs).filter(is_ours);
-            let names =
-                Vec::from_iter(programs.map(|it| tag.name(&crate::volume_name(self.run, it))));
+            let names = Vec::from_iter(programs.map(|it| tag.name(&self.volume_of(it))));
             let new = |name| NewName { name, ticket, needs_proof: false };
             let names = Vec::from_iter(names.iter().map(new));
             births::create(

@@ -117,6 +117,11 @@ impl Workload {
 
 impl Options {
     pub(crate) fn check(&self, workload: &Workload) -> Result<()> {
+        let problem = "with copies, the hosts' disks can only be modelled; leave out --host-disk";
+        ensure!(
+            !workload.has_copies() || self.host_disk == HostDisk::Modelled,
+            Invalid(problem.into())
+        );
         let Some(running) = &self.running else { return Ok(()) };
         let require = |holds: bool, problem: &str| {
             ensure!(holds, Invalid(problem.into()));
@@ -139,7 +144,10 @@ impl Options {
             "the common start has passed",
         )?;
         require(workload.zone_rtt().is_zero(), "`zone_rtt_ms` cannot be added to a running mesh")?;
-        require(running.part.of <= workload.fleet.hosts, "there are more parts than hosts")?;
+        require(
+            running.part.of <= workload.group_of(workload.fleet.hosts - 1) + 1,
+            "there are more parts than hosts, or than groups of them",
+        )?;
         let moves_disks = has(|kind| {
             matches!(
                 kind,
@@ -211,8 +219,10 @@ impl Options {
     }
 
     pub(crate) fn threads(&self, workload: &Workload, cores: usize) -> usize {
-        let for_rate = (workload.peak_rate() / RATE_OF_A_THREAD).ceil() as usize;
-        let needed = for_rate.max(workload.fleet.programs.div_ceil(PROGRAMS_OF_A_THREAD));
+        let for_rate = (workload.peak_rate() * workload.fleet.copies as f64 / RATE_OF_A_THREAD)
+            .ceil() as usize;
+        let needed = for_rate
+            .max((workload.fleet.programs * workload.fleet.copies).div_ceil(PROGRAMS_OF_A_THREAD));
         // Alone on a machine, the fleet loses nothing by spreading out.
         let default = if self.running.is_some() { cores } else { needed.min(cores) };
         self.threads.map_or(default, NonZero::get)

@@ -2,12 +2,13 @@
 //!
 //! Every thread and machine works out the same plan, and carries out its own hosts' share.
 
-use crate::workload::{Fault, FaultKind, Fleet, Pick, SlowDisk, Workload};
+use crate::workload::{Fault, FaultKind, Fleet, HostLoss, Pick, SlowDisk, StoreTamper, Workload};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use std::ops::Range;
 use std::time::Duration;
+use tallyguard_protocol::group::{COPIES, MAX_MACHINES_IN_A_ZONE};
 use tallyguard_protocol::ids::Hash;
 
 /// How long after its end a fault still holds a program, for the boot that follows.
@@ -55,6 +56,19 @@ impl Workload {
         (on_earlier_hosts + program / hosts) % cells
     }
 
+    /// Hosts that share volumes form a group. With one copy, each host is its own.
+    pub(crate) fn group_of(&self, host: usize) -> usize {
+        host / self.group_size()
+    }
+
+    pub(crate) fn hosts_of_group(&self, group: usize) -> Range<usize> {
+        group * self.group_size()..self.fleet.hosts.min((group + 1) * self.group_size())
+    }
+
+    fn group_size(&self) -> usize {
+        if self.has_copies() { COPIES * MAX_MACHINES_IN_A_ZONE } else { 1 }
+    }
+
     /// Nodes, gateways and hosts alike.
     pub(crate) fn zone_of(&self, machine: usize) -> usize {
         machine % self.mesh.zones
@@ -92,14 +106,19 @@ impl Plan {
     ) -> Vec<Vec<usize>> {
         let load =
             |host| self.workload.programs_on(host).map(|at| cost(self.shares[at])).sum::<f64>();
-        let mut hosts: Vec<(f64, usize)> = hosts.map(|host| (load(host), host)).collect();
+        // A group stays in one hand.
+        let hosts = Vec::from_iter(hosts);
+        let groups =
+            hosts.chunk_by(|&a, &b| self.workload.group_of(a) == self.workload.group_of(b));
+        let mut hosts =
+            Vec::from_iter(groups.map(|it| (it.iter().copied().map(load).sum::<f64>(), it)));
         hosts.sort_by(|a, b| b.0.total_cmp(&a.0));
         let mut dealt = vec![(0.0f64, Vec::new()); hands.min(hosts.len())];
-        for (load, host) in hosts {
+        for (load, group) in hosts {
             let lightest = dealt.iter_mut().min_by(|a, b| a.0.total_cmp(&b.0));
             let (carried, hand) = lightest.expect("there is a hand");
             *carried += load;
-            hand.push(host);
+            hand.extend(group);
         }
         dealt.into_iter().map(|(_, hand)| hand).collect()
     }
@@ -141,7 +160,7 @@ impl Chooser<'_> {
     fn victims(&self) -> Vec<PlannedFault> {
         let fleet = &self.workload.fleet;
         let mut programs_free_at = vec![Duration::ZERO; fleet.programs];
-        let mut hosts_free_at = vec![Duration::ZERO; fleet.hosts];
+        let mut groups_free_at = vec![Duration::ZERO; self.workload.group_of(fleet.hosts - 1) + 1];
         let mut faults = self.workload.faults.clone();
         faults.sort_by_key(|fault| fault.at_s.0);
         let plan = |(index, fault): (usize, Fault)| {
@@ -150,15 +169,41 @@ impl Chooser<'_> {
             let programs =
                 take(programs, &mut programs_free_at, from, over_at(&fault), BOOT_ALLOWANCE);
             let hosts = match fault.kind {
-                FaultKind::HostSlowDisk(SlowDisk { zone: Some(zone), .. }) => {
+                FaultKind::HostSlowDisk(SlowDisk { zone: Some(zone), .. })
+                | FaultKind::HostLoss(HostLoss { zone: Some(zone), .. }) => {
                     let of_zone = (0..fleet.hosts).filter(|&it| self.workload.zone_of(it) == zone);
-                    hold(of_zone.collect(), &mut hosts_free_at, to)
+                    let hosts = Vec::from_iter(of_zone);
+                    let groups = hosts.iter().map(|&host| self.workload.group_of(host));
+                    hold(groups.collect(), &mut groups_free_at, to);
+                    hosts
                 }
-                kind => take(self.hosts(index, kind), &mut hosts_free_at, from, to, Duration::ZERO),
+                kind => self.take_hosts(index, kind, &mut groups_free_at, from..to),
             };
             PlannedFault { fault, programs, hosts }
         };
         faults.into_iter().enumerate().map(plan).collect()
+    }
+
+    /// Takes at most one host of each group. Copies are harmed in the groups that have had longest to mend.
+    fn take_hosts(
+        &self,
+        index: usize,
+        kind: FaultKind,
+        free_at: &mut [Duration],
+        during: Range<Duration>,
+    ) -> Vec<usize> {
+        let Wanted { mut order, count } = self.hosts(index, kind);
+        let group_of = |host| self.workload.group_of(host);
+        if let FaultKind::HostLoss(HostLoss { pick: Pick::Any, .. })
+        | FaultKind::StoreTamper(StoreTamper { pick: Pick::Any, .. }) = kind
+        {
+            order.sort_by_key(|&host| free_at[group_of(host)]);
+        }
+        let is_taken = |&host: &usize| {
+            let is_free = free_at[group_of(host)] <= during.start;
+            is_free && !hold(vec![group_of(host)], free_at, during.end).is_empty()
+        };
+        order.into_iter().filter(is_taken).take(count).collect()
     }
 
     fn programs(&self, index: usize, kind: FaultKind) -> Wanted {
@@ -184,7 +229,9 @@ impl Chooser<'_> {
             FaultKind::HostNetwork { hosts, .. } | FaultKind::HostFlood { hosts, .. } => {
                 Wanted { order: self.hosts_in_order(Pick::Any, index), count: hosts }
             }
-            FaultKind::HostSlowDisk(SlowDisk { hosts: Some(count), pick, .. }) => {
+            FaultKind::HostSlowDisk(SlowDisk { hosts: Some(count), pick, .. })
+            | FaultKind::HostLoss(HostLoss { hosts: Some(count), pick, .. })
+            | FaultKind::StoreTamper(StoreTamper { hosts: count, pick, .. }) => {
                 Wanted { order: self.hosts_in_order(pick, index), count }
             }
             _ => Wanted::default(),

@@ -19,6 +19,9 @@ pub struct Report {
     pub cells: Vec<CellCalls>,
     pub boots: Boots,
     pub fenced: u64,
+    pub unharmed: Calls,
+    pub takeovers: Takeovers,
+    pub copies: Mending,
     pub mesh: Mesh,
     pub hedges: Hedges,
     pub slow_disks: SlowDisks,
@@ -54,6 +57,20 @@ pub struct Calls {
     pub max_ms: f64,
     pub worst_second_p99_ms: f64,
     pub worst_host_p99_ms: f64,
+}
+
+#[derive(Debug, Clone, Default, Serialize)]
+pub struct Takeovers {
+    pub count: u64,
+    pub p99_ms: f64,
+    pub max_ms: f64,
+}
+
+#[derive(Debug, Clone, Default, Serialize)]
+pub struct Mending {
+    pub mend_s: f64,
+    /// Volumes that still had too few copies when the run gave up on them.
+    pub unmended: u64,
 }
 
 #[derive(Debug, Clone, Default, Serialize)]
@@ -156,6 +173,16 @@ impl Report {
                 storm_s: rounded(fleet.boots.storm.as_secs_f64()),
             },
             fenced: fleet.fenced,
+            unharmed: calls(&fleet.unharmed),
+            takeovers: Takeovers {
+                count: fleet.takeovers.count(),
+                p99_ms: fleet.takeovers.quantile_ms(0.99),
+                max_ms: fleet.takeovers.longest_ms(),
+            },
+            copies: Mending {
+                mend_s: rounded(fleet.slowest_mending.as_secs_f64()),
+                unmended: fleet.unmended,
+            },
             mesh: Mesh {
                 cpu_us_per_write: per_write(mesh.cpu),
                 max_rss_mib: rounded(mesh.max_rss_mib),
@@ -244,6 +271,14 @@ impl fmt::Display for Report {
             )?;
             write!(f, "p99 {p99_ms} ms, max {max_ms} ms, ")?;
             writeln!(f, "storm {storm_s} s; {} instances fenced", self.fenced)?;
+        }
+        if let Takeovers { count: count @ 1.., p99_ms, max_ms } = self.takeovers {
+            writeln!(f, "others  {}", self.unharmed)?;
+            writeln!(f, "moved   {count} programs acked again: p99 {p99_ms} ms, max {max_ms} ms")?;
+        }
+        if self.copies.mend_s > 0.0 {
+            let Mending { mend_s, unmended } = self.copies;
+            writeln!(f, "copies  mended within {mend_s} s, but for {unmended} volumes")?;
         }
         let Mesh { cpu_us_per_write, max_rss_mib, elections, rejoin_s, crashes, volumes } =
             self.mesh;

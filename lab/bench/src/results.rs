@@ -101,6 +101,17 @@ pub struct FleetResults {
     pub breakdown: Breakdown,
     #[serde(default)]
     pub delayed: Delayed,
+    /// With copies, the writes of programs whose own host is never lost.
+    #[serde(default)]
+    pub unharmed: Tally,
+    /// From a host's loss to the next ack of each volume that ran there.
+    #[serde(default)]
+    pub takeovers: Waits,
+    /// From a fault until a volume had three copies again, or until the run gave up on that.
+    #[serde(default)]
+    pub slowest_mending: Duration,
+    #[serde(default)]
+    pub unmended: u64,
 }
 
 /// What `host-slow-disk` faults held up.
@@ -296,6 +307,10 @@ impl FleetResults {
         self.delayed.hosts.extend(other.delayed.hosts);
         self.delayed.syncs += other.delayed.syncs;
         self.delayed.reads += other.delayed.reads;
+        self.unharmed.merge(&other.unharmed);
+        self.takeovers.merge(&other.takeovers);
+        self.slowest_mending = self.slowest_mending.max(other.slowest_mending);
+        self.unmended += other.unmended;
         self.late.merge(&other.late);
         self.violations.merge(other.violations);
         self.unbootable.merge(other.unbootable);

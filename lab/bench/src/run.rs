@@ -3,7 +3,7 @@
 use crate::baseline::{self, Baseline, Far};
 use crate::conductor::Conductor;
 use crate::driver::Driver;
-use crate::fleet::{Clock, Disks, STACK, Setup, Signals};
+use crate::fleet::{Clock, Disks, STACK, Setup, Signals, enrol_hosts};
 use crate::machine::{Canaries, Cores, cores_of_disk};
 use crate::mesh::OwnMesh;
 use crate::options::{Options, Running};
@@ -52,6 +52,7 @@ fn prepare_and_play(plan: &Plan, options: &Options) -> Result<Results> {
     let setup = Setup {
         plan,
         site: &site,
+        machines: enrol_hosts(workload, &site),
         part: options.part(),
         run: running.map_or("volume", |running| &running.name),
         disks: Disks { syncs: baseline.syncs, real: options.real_disks(scratch.path())? },
@@ -70,7 +71,7 @@ fn prepare_and_play(plan: &Plan, options: &Options) -> Result<Results> {
     if setup.past.is_none() {
         setup.create_volumes()?;
     }
-    let hosts = (0..workload.fleet.hosts).filter(|&host| setup.part.has_host(host));
+    let hosts = (0..workload.fleet.hosts).filter(|&host| setup.has_host(host));
     let hands = plan.deal(hosts, threads, |share| cost_of(share, workload, options.host_disk));
     let (gateways, threads, cores) = (site.gateways.len(), hands.len(), fleet_cores.count());
     tracing::info!("{gateways} gateways; the fleet boots on {threads} threads and {cores} cores");
@@ -190,7 +191,7 @@ fn describe(setup: &Setup, host_disk: HostDisk) -> Results {
         at_s: fault.at_s.into(),
         for_s: fault.kind.length().as_secs_f64(),
     });
-    let hosts = (0..workload.fleet.hosts).filter(|&host| setup.part.has_host(host));
+    let hosts = (0..workload.fleet.hosts).filter(|&host| setup.has_host(host));
     let programs = hosts.map(|host| workload.programs_on(host).count()).sum();
     Results {
         workload: workload.name.clone(),

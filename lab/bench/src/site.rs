@@ -11,7 +11,7 @@ use tallyguard_protocol::authority::{Authority, Signer};
 use tallyguard_protocol::cell::{CellCertificate, CellRef, Origin};
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::keys::{Secret, SigningKey};
-use tallyguard_protocol::manifest::SignedManifest;
+use tallyguard_protocol::manifest::{Manifest, Role, SignedManifest};
 use tallyguard_protocol::naming::Tag;
 use tallyguard_protocol::order::BENCHMARK_PROGRAM;
 use tallyguard_protocol::signed::Signed;
@@ -91,14 +91,30 @@ impl Site {
 
     /// What `machine`'s platform would hand to a new launch for `volume`, in cell number `cell`.
     pub fn credentials(&self, machine: &Machine, volume: &str, cell: usize) -> Credentials {
-        let issued = machine.issue(self.manifest(volume, cell), Secret::random());
+        self.launch(machine, self.unsigned_manifest(volume, cell))
+    }
+
+    pub fn store_credentials(&self, machine: &Machine) -> Credentials {
+        self.launch(machine, Manifest { role: Role::Store, ..self.unsigned_manifest("", 0) })
+    }
+
+    pub fn authority(&self) -> Authority {
+        self.authority.clone()
+    }
+
+    pub fn launch(&self, machine: &Machine, manifest: Manifest) -> Credentials {
+        let issued = machine.issue(self.signer.sign(manifest), Secret::random());
         issued.expect("the keys were checked against the mesh and the run's names")
     }
 
     pub fn manifest(&self, stem: &str, cell: usize) -> SignedManifest {
+        self.signer.sign(self.unsigned_manifest(stem, cell))
+    }
+
+    pub fn unsigned_manifest(&self, stem: &str, cell: usize) -> Manifest {
         let cell = &self.cells[cell];
         let volume = cell.tag.map_or(stem.into(), |tag| tag.name(stem));
-        self.signer.sign(self.release.manifest(&volume, cell.origin.clone(), cell.reference))
+        self.release.manifest(&volume, cell.origin.clone(), cell.reference)
     }
 
     /// Each cell's newest term. Every election starts one.

@@ -51,6 +51,8 @@ pub struct StoreFleet {
     last_number: u64,
     cuts: BTreeSet<(usize, usize)>,
     outputs: VecDeque<FleetOutput>,
+    /// Jobs that wait to be given a time, if the user times the disks.
+    untimed_jobs: Option<VecDeque<(usize, ShelfJob)>>,
 }
 
 #[derive(Debug)]
@@ -79,6 +81,21 @@ impl StoreFleet {
     /// It has no stores yet.
     pub fn new(delays: FleetDelays, seed: u64) -> Self {
         Self { delays, random: seed, ..Self::default() }
+    }
+
+    /// Leaves it to the user to time each disk job, through [`Self::next_job`].
+    pub fn with_timed_disks(self) -> Self {
+        Self { untimed_jobs: Some(VecDeque::new()), ..self }
+    }
+
+    /// A store's job. Give it to [`Self::finish_job_at`] before that store is killed.
+    pub fn next_job(&mut self) -> Option<(usize, ShelfJob)> {
+        self.untimed_jobs.as_mut()?.pop_front()
+    }
+
+    /// Has the job run and end at that time.
+    pub fn finish_job_at(&mut self, at: Duration, store: usize, job: ShelfJob) {
+        self.schedule(at, store, FleetEvent::Job(job));
     }
 
     /// Starts a store on an empty shelf.
@@ -307,6 +324,9 @@ impl StoreFleet {
                 self.outputs.push_back(FleetOutput::ReadHead { store, volume, ticket });
             }
             StoreOutput::Disk(job) => {
+                if let Some(jobs) = &mut self.untimed_jobs {
+                    return jobs.push_back((store, job));
+                }
                 let jitter = self.delays.disk_jitter * self.draw() as u32 / (1 << 16);
                 let at = self.now + self.delays.sync * job.op.syncs() + jitter;
                 self.schedule(at, store, FleetEvent::Job(job));

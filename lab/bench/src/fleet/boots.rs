@@ -1,20 +1,21 @@
 //! Launching instances, and what the end of each boot means.
 
-use super::Setup;
 use super::calls::{answer_of, key_of};
-use super::disks::{Disk, Opening};
+use super::disks::{Disk, Opening, boot_on_stores};
 use super::network::Host;
 use super::port::{Address, Event, Port};
 use super::program::{Instance, Life, Program};
 use super::shard::Context;
+use super::stores::StoreLinks;
 use crate::witness::{Answer, Content, Tag, What};
 use std::io;
 use std::sync::Arc;
 use std::task::{self, Poll};
 use std::time::Duration;
 use tallyguard_adversary::disk::Snapshot;
+use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::record::generation_of;
-use tallyguard_sdk::{Code, Error, Options, Volume};
+use tallyguard_sdk::{Code, Error, Options, StandbyControl, StandbyState, Volume};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Reason {
@@ -28,6 +29,8 @@ pub enum Reason {
     Clone,
     /// On a disk that must be refused.
     Forgery,
+    /// With copies: on a home that runs no other instance. It opens if it takes over.
+    Standby { host: usize },
     /// The reboot after the run.
     Last,
 }
@@ -44,12 +47,23 @@ pub struct Launch {
 pub struct Booting {
     launch: Launch,
     opening: Opening,
+    standby: Option<StandbyControl>,
+}
+
+impl Booting {
+    pub fn is_a_standbys(&self) -> bool {
+        self.standby.is_some()
+    }
+
+    pub fn stands_by(&self) -> bool {
+        self.standby.as_ref().is_some_and(|it| matches!(it.state(), StandbyState::Following { .. }))
+    }
 }
 
 impl Reason {
     /// Those that are not measured can be paced.
     pub fn is_measured(self) -> bool {
-        !matches!(self, Self::First | Self::Last)
+        !matches!(self, Self::First | Self::Last | Self::Standby { .. })
     }
 }
 
@@ -92,34 +106,66 @@ impl Program {
     }
 
     fn expect_launch(&mut self, reason: Reason) {
+        if let (Reason::Standby { host }, Some(homes)) = (reason, &mut self.homes) {
+            return homes.queued.push(host);
+        }
         self.launches += 1;
         self.rivals += usize::from(reason == Reason::Clone);
     }
 
     pub fn begin_boot(&mut self, launch: Launch, cx: &mut Context) -> io::Result<()> {
+        let host = match (launch.reason, &mut self.homes) {
+            (Reason::Standby { host }, Some(homes)) => {
+                homes.queued.retain(|&it| it != host);
+                if cx.stores.is_lost(host) {
+                    return Ok(());
+                }
+                host
+            }
+            // A standby has taken over meanwhile, so this home gets a standby too.
+            (Reason::Return { .. } | Reason::Recovered { .. }, Some(_)) if self.owner.is_some() => {
+                self.launches -= 1;
+                cx.mailbox.post(
+                    Address { slot: self.slot, instance: self.owner.unwrap_or(0) },
+                    Event::Woken,
+                );
+                return Ok(());
+            }
+            _ => self.host_for_a_boot(cx),
+        };
         let address = Address { slot: self.slot, instance: cx.witness.next_instance(self.number) };
         let port = Port { mailbox: cx.mailbox.clone(), address };
-        let Host { machine, slow_spells, .. } = &cx.network.hosts[self.host];
-        let Setup { site, run, .. } = cx.setup;
+        let Host { machine, slow_spells, .. } = &cx.network.hosts[host];
+        let manifest = cx.setup.site.unsigned_manifest(&cx.setup.volume_of(self.number), self.cell);
         let credentials =
-            site.credentials(machine, &crate::volume_name(run, self.number), self.cell);
+            cx.setup.site.launch(machine, manifest.with_copies(cx.setup.copies_of(self.number)));
         let options = Options { timeout: cx.timeout(), ..Options::default() };
-        let opening =
-            launch.disk.boot(credentials, port.clone(), options, slow_spells.is_some())?;
+        let stores = StoreLinks::of(&credentials);
+        let (opening, standby) = match &mut self.homes {
+            None => {
+                (launch.disk.boot(credentials, port.clone(), options, slow_spells.is_some())?, None)
+            }
+            Some(homes) => {
+                homes.volume = CopiedVolume::of_launch(&credentials);
+                let is_standby = matches!(launch.reason, Reason::Standby { .. });
+                boot_on_stores(credentials, &port, options, is_standby).map_err(io::Error::other)?
+            }
+        };
+        cx.booting += usize::from(standby.is_none());
         port.post(Event::Woken);
         self.instances.push(Instance {
             address,
-            client: cx.network.connect(cx.setup, self.host, address),
+            client: cx.network.connect(cx.setup, host, address),
             waker: Arc::new(port).into(),
-            life: Life::Booting(Box::new(Booting { launch, opening })),
+            life: Life::Booting(Box::new(Booting { launch, opening, standby })),
             inbox: None,
             ending: None,
             calls: Default::default(),
             settled: 0,
             restraint: None,
             withheld: Vec::new(),
+            stores,
         });
-        cx.booting += 1;
         self.witness(self.instances.len() - 1, What::Launched, cx);
         Ok(())
     }
@@ -164,9 +210,11 @@ impl Program {
         else {
             unreachable!("it was booting")
         };
+        if !boot.is_a_standbys() {
+            self.launches -= 1;
+            cx.booting -= 1;
+        }
         let Launch { reason, disk, due, .. } = boot.launch;
-        self.launches -= 1;
-        cx.booting -= 1;
         cx.note_boot(reason, due, opened);
         match reason {
             Reason::Forgery => {
@@ -176,6 +224,7 @@ impl Program {
                 cx.violation(self.number, "an instance stopped for a recovery, and there was none")
             }
             Reason::Clone => self.rivals -= 1,
+            Reason::Standby { .. } => {}
             _ => self.rivals = 0,
         }
         if counter > self.epoch {
@@ -185,9 +234,13 @@ impl Program {
             self.disk = disk;
             self.trouble = None;
             if let Some(old) = superseded {
-                self.spare_calls(old);
+                // With copies no fault need be behind it, and its calls are repeated.
+                if self.homes.is_none() {
+                    self.spare_calls(old);
+                }
                 cx.mailbox.post(self.instances[old].address, Event::Woken);
             }
+            self.take_over(index, cx);
         }
         if reason == Reason::Clone {
             self.write_untimed_call(index, 0, cx);
@@ -213,6 +266,8 @@ impl Program {
         cx.score.results.fenced += u64::from(error.code() == Code::Fenced);
         match launch.reason {
             Reason::Forgery => {}
+            Reason::Standby { .. } if may_have_claimed => {}
+            Reason::Standby { .. } => self.give_up("a standby was refused", error, cx),
             Reason::Clone if may_have_claimed && self.owner_is_restrained() => {
                 self.queue(launch, cx)
             }

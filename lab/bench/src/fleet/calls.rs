@@ -16,12 +16,13 @@ use tallyguard_sdk::{Code, Error, Pending};
 
 pub struct OpenCall {
     result: Outcome,
+    ask: Ask,
     origin: Origin,
 }
 
 enum Outcome {
     Write(Pending<u64>),
-    Read(Pending<Option<Tag>>),
+    Read(Pending<Option<Vec<u8>>>),
 }
 
 /// Who made a call, which decides how it counts.
@@ -49,12 +50,19 @@ impl OpenCall {
         matches!(self.origin, Origin::UntimedCall)
     }
 
+    pub fn of_traffic(&self) -> Option<(Ask, Intent)> {
+        let Origin::Traffic(intent) = self.origin else { return None };
+        Some((self.ask, intent))
+    }
+
     fn poll(&mut self, task: &mut task::Context) -> Poll<Result<Answer, Error>> {
         match &mut self.result {
             Outcome::Write(it) => {
                 Pin::new(it).poll(task).map_ok(|counter| Answer::Wrote { counter })
             }
-            Outcome::Read(it) => Pin::new(it).poll(task).map_ok(|tag| Answer::Read { tag }),
+            Outcome::Read(it) => Pin::new(it)
+                .poll(task)
+                .map_ok(|value| Answer::Read { tag: value.as_deref().map(Tag::of) }),
         }
     }
 }
@@ -68,6 +76,11 @@ impl Program {
             // This thread is so far behind that the program has given up already.
             Some(_) if !self.held && cx.now > at + cx.timeout() => Fate::Failed,
             Some(owner) if !self.held => return self.call(owner, ask, Origin::Traffic(intent), cx),
+            None if !self.held
+                && let Some(homes) = &mut self.homes =>
+            {
+                return homes.backlog.push_back((ask, intent));
+            }
             _ => Fate::Skipped,
         };
         self.count(Origin::Traffic(intent), fate, cx);
@@ -90,11 +103,9 @@ impl Program {
         let result = match ask {
             Ask::Put { key, .. } => Outcome::Write(volume.put(key.to_be_bytes(), &cx.value)),
             Ask::Delete { key } => Outcome::Write(volume.delete(key.to_be_bytes())),
-            Ask::Get { key } => {
-                Outcome::Read(volume.read(|view| view.get(key.to_be_bytes()).map(Tag::of)))
-            }
+            Ask::Get { key } => Outcome::Read(volume.get(key.to_be_bytes())),
         };
-        it.calls.push_back(OpenCall { result, origin });
+        it.calls.push_back(OpenCall { result, ask, origin });
         if it.calls.len() == 1 {
             cx.mailbox.post(it.address, Event::Woken);
         }
@@ -109,7 +120,7 @@ impl Program {
     /// Calls end in order, so only the oldest is asked.
     pub fn poll_calls(&mut self, index: usize, cx: &mut Context) {
         let mut fatal = None;
-        while let Some((origin, result)) = self.take_result(index) {
+        while let Some((call, result)) = self.take_result(index) {
             let it = &mut self.instances[index];
             let number = it.settled;
             it.settled += 1;
@@ -119,13 +130,20 @@ impl Program {
                 Err(error) if error.code() == Code::Fenced && self.rivals > 0 => Fate::Skipped,
                 Err(_) => Fate::Failed,
             };
+            let is_fenced = result.as_ref().is_err_and(|error| error.code() == Code::Fenced);
             let answer = result.unwrap_or_else(|error| {
                 let answer = answer_of(&error);
                 fatal = fatal.take().or(error.is_fatal().then_some(error));
                 answer
             });
             self.witness(index, What::Answered { number, answer }, cx);
-            self.count(origin, fate, cx);
+            match call.of_traffic().filter(|_| is_fenced && self.homes.is_some()) {
+                Some(call) => self.repeat_on_the_successor(index, call, cx),
+                None => self.count(call.origin, fate, cx),
+            }
+            if fate == Fate::Acked {
+                self.note_ack(cx);
+            }
         }
         let it = &mut self.instances[index];
         if let (None, Some(ending)) = (&fatal, &mut it.ending)
@@ -144,10 +162,10 @@ impl Program {
         }
     }
 
-    fn take_result(&mut self, index: usize) -> Option<(Origin, Result<Answer, Error>)> {
+    fn take_result(&mut self, index: usize) -> Option<(OpenCall, Result<Answer, Error>)> {
         let it = &mut self.instances[index];
         match it.calls.front_mut()?.poll(&mut task::Context::from_waker(&it.waker)) {
-            Poll::Ready(result) => Some((it.calls.pop_front()?.origin, result)),
+            Poll::Ready(result) => Some((it.calls.pop_front()?, result)),
             Poll::Pending => None,
         }
     }
@@ -170,6 +188,8 @@ impl Program {
         cx.score.results.fenced += u64::from(fenced);
         match (fenced, was_owner) {
             (true, false) => {}
+            // The report shows how often a standby has deposed a live owner.
+            (true, true) if self.homes.is_some() && self.rivals == 0 => {}
             (true, true) if self.rivals > 0 => self.relaunch_if_ownerless(cx),
             _ => self.give_up("an instance stopped", error, cx),
         }
@@ -190,7 +210,7 @@ impl Program {
         }
     }
 
-    fn count(&mut self, origin: Origin, fate: Fate, cx: &mut Context) {
+    pub fn count(&mut self, origin: Origin, fate: Fate, cx: &mut Context) {
         let (intent, fate) = match origin {
             Origin::UntimedCall => return self.untimed_call_failed |= fate != Fate::Acked,
             Origin::Spared(intent) => (intent, Fate::Skipped),
@@ -200,6 +220,9 @@ impl Program {
             Origin::Traffic(intent) => (intent, fate),
         };
         cx.score.record(Home { host: self.host, cell: self.cell }, intent, fate, cx.now);
+        if self.is_unharmed && intent.is_write {
+            cx.score.record_unharmed(intent, fate, cx.now);
+        }
         if let Some(timing) = self.timing.filter(|_| fate == Fate::Acked && intent.is_write) {
             cx.score.record_timing(intent, timing, cx.now);
         }

@@ -12,7 +12,8 @@ use std::time::Duration;
 use tallyguard_adversary::disk::{ModelDisk, Snapshot};
 use tallyguard_enclave::Dir;
 use tallyguard_protocol::token::Credentials;
-use tallyguard_sdk::{DiskThreads, Error, Options, Volume};
+use tallyguard_sdk::copies::CopiesDisk;
+use tallyguard_sdk::{DiskThreads, Error, Options, Standby, StandbyControl, Volume};
 
 pub type Opening = Pin<Box<dyn Future<Output = Result<Volume, Error>>>>;
 
@@ -83,6 +84,22 @@ impl Disk {
             Self::Real(path, threads) => boot.on(threads.disk(Dir::at(path)?)),
         })
     }
+}
+
+/// Opens a volume with copies, or stands by for it.
+pub fn boot_on_stores(
+    credentials: Credentials,
+    port: &Port,
+    options: Options,
+    is_standby: bool,
+) -> Result<(Opening, Option<StandbyControl>), Error> {
+    let disk = CopiesDisk::new(&credentials, port.clone(), options)?;
+    if !is_standby {
+        return Ok((Box::pin(Volume::open(credentials, disk, port.clone(), options)), None));
+    }
+    let standby = Standby::start(credentials, disk, port.clone(), options)?;
+    let control = standby.control();
+    Ok((Box::pin(standby.open()), Some(control)))
 }
 
 struct Boot {

@@ -9,7 +9,10 @@ mod boots;
 mod calls;
 mod clock;
 mod disks;
+mod homes;
+mod host_faults;
 mod network;
+mod placement;
 mod port;
 mod program;
 mod score;
@@ -17,10 +20,12 @@ mod script;
 mod shard;
 mod slow_disks;
 mod stages;
+mod stores;
 mod timers;
 
 pub use clock::Clock;
 pub use disks::Disks;
+pub use placement::enrol_hosts;
 pub use score::{Fate, Home, Intent, Score};
 
 use crate::plan::Plan;
@@ -32,6 +37,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 use tallyguard_adversary::net::Captured;
+use tallyguard_protocol::token::Machine;
 
 /// Reading a large volume from a modelled disk recurses once for each piece.
 pub const STACK: usize = 64 << 20;
@@ -43,6 +49,8 @@ const USUAL_LOG: usize = 80 << 10;
 pub struct Setup<'a> {
     pub plan: &'a Plan,
     pub site: &'a Site,
+    /// See [`enrol_hosts`].
+    pub machines: Vec<Machine>,
     pub part: Part,
     /// What the volumes' names start with.
     pub run: &'a str,
@@ -100,7 +108,7 @@ impl Setup<'_> {
         let live = writes.min(fleet.keys_per_volume as usize) * record;
         // A modelled file grows by doubling.
         let files = live + (writes * record * 3 / 2).min(live.max(USUAL_LOG));
-        live + if self.disks.real.is_some() { 0 } else { files }
+        live + if self.disks.real.is_some() { 0 } else { files * fleet.copies }
     }
 
     /// Runs `hosts` from their first boot to their last.

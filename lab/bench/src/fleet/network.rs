@@ -27,8 +27,8 @@ pub struct Client {
 
 #[derive(Clone, Copy)]
 enum Bound {
-    ForMesh(usize, Address),
-    ForProgram(Address),
+    ForMesh(usize, Resident),
+    ForResident(Resident),
 }
 
 pub struct Host {
@@ -41,7 +41,14 @@ pub struct Host {
     to_record: usize,
     /// When it tampers, likewise.
     mischief: Vec<(Range<Duration>, Mischief)>,
-    clients: Slab<Address>,
+    clients: Slab<Resident>,
+}
+
+/// Who is at the other end of an agent's connection.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Resident {
+    Program(Address),
+    Store,
 }
 
 pub struct Network {
@@ -50,6 +57,8 @@ pub struct Network {
     pub agents: Agents,
     /// When the measured time starts, once that is known.
     pub measured_from: Duration,
+    /// What has come for each host's store.
+    pub for_stores: Vec<(usize, Captured)>,
     meddler: Meddler<(usize, Bound)>,
 }
 
@@ -70,7 +79,8 @@ impl Host {
             }
         }
         let to_record = if floods.is_empty() { 0 } else { KEPT_FOR_FLOODS };
-        let (machine, slow_spells) = (setup.site.enrol(), SlowSpells::of(setup.plan, number));
+        let machine = setup.machines.get(number).cloned().unwrap_or_else(|| setup.site.enrol());
+        let slow_spells = SlowSpells::of(setup.plan, number);
         Self { number, machine, slow_spells, floods, to_record, mischief, clients: Slab::new() }
     }
 
@@ -93,6 +103,7 @@ impl Network {
             hosts: hosts.iter().map(|&number| Host::new(setup, number)).collect(),
             agents,
             measured_from: Duration::MAX,
+            for_stores: Vec::new(),
             meddler: Meddler::new(workload.seed ^ hosts[0] as u64, Mischief::default()),
         }
     }
@@ -103,12 +114,17 @@ impl Network {
     }
 
     pub fn connect(&mut self, setup: &Setup, host: usize, address: Address) -> Client {
-        let client = Client { host, number: self.hosts[host].clients.insert(address) };
+        let client =
+            Client { host, number: self.hosts[host].clients.insert(Resident::Program(address)) };
         if setup.breakdown {
             let probe = Envelope { kind: Kind::Probe, route: TIMINGS_WANTED, tag: 0, body: &[] };
             self.give_to_agent(client, probe, Instant::now());
         }
         client
+    }
+
+    pub fn connect_store(&mut self, host: usize) -> Client {
+        Client { host, number: self.hosts[host].clients.insert(Resident::Store) }
     }
 
     pub fn disconnect(&mut self, client: Client) {
@@ -140,13 +156,17 @@ impl Network {
     /// Posts whatever has come for the programs.
     pub fn receive(&mut self, setup: &Setup, mailbox: &Mailbox, now: Duration) {
         let measured = now.checked_sub(self.measured_from);
+        let mut deliver = |host, to, envelope| match to {
+            Resident::Program(address) => mailbox.post(address, Event::Receive(envelope)),
+            Resident::Store => self.for_stores.push((host, envelope)),
+        };
         self.agents.turn(setup.clock.instant(now), |host, client, envelope| {
-            let address = self.hosts[host].clients[client];
+            let to = self.hosts[host].clients[client];
             match self.hosts[host].mischief(measured) {
-                None => mailbox.post(address, Event::Receive(Captured::new(envelope))),
+                None => deliver(host, to, Captured::new(envelope)),
                 Some(mischief) => {
                     self.meddler.set(mischief);
-                    self.meddler.offer(now, (host, Bound::ForProgram(address)), envelope);
+                    self.meddler.offer(now, (host, Bound::ForResident(to)), envelope);
                 }
             }
         });
@@ -154,13 +174,16 @@ impl Network {
         for (host, route, hint) in self.agents.take_hints().filter(|it| it.2.generation() > 0) {
             let body = &wire::ENVELOPE.encode(&hint);
             let envelope = Captured::new(Envelope { kind: Kind::RoutingHint, route, tag: 0, body });
-            for (_, &address) in &self.hosts[host].clients {
-                mailbox.post(address, Event::Receive(envelope.clone()));
+            for (_, &to) in &self.hosts[host].clients {
+                deliver(host, to, envelope.clone());
             }
         }
         while let Some(((host, bound), envelope)) = self.meddler.take_due(now) {
             match bound {
-                Bound::ForProgram(address) => mailbox.post(address, Event::Receive(envelope)),
+                Bound::ForResident(Resident::Program(to)) => {
+                    mailbox.post(to, Event::Receive(envelope))
+                }
+                Bound::ForResident(Resident::Store) => self.for_stores.push((host, envelope)),
                 Bound::ForMesh(number, from)
                     if self.hosts[host].clients.get(number) == Some(&from) =>
                 {

@@ -2,6 +2,7 @@
 
 use super::aside::Sequel;
 use super::slow_disks::HeldOp;
+use super::stores::LinkEvent;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::Wake;
 use tallyguard_adversary::disk::PendingSync;
@@ -27,6 +28,7 @@ pub enum Event {
     DiskDelayed(Box<HeldOp>),
     Syncing(PendingSync),
     Synced(PendingSync),
+    Stores(LinkEvent),
     /// Its boot, or its oldest call, may have ended.
     Woken,
     /// For its program, whichever instances are alive.

@@ -3,11 +3,13 @@
 use super::boots::{Booting, Reason};
 use super::calls::OpenCall;
 use super::disks::Disk;
+use super::homes::Homes;
 use super::network::Client;
 use super::port::{Address, Event};
 use super::score::Home;
 use super::script::Step;
 use super::shard::{Chore, Context};
+use super::stores::StoreLinks;
 use super::timers::Alarm;
 use crate::witness::{self, What};
 use smallvec::SmallVec;
@@ -51,6 +53,10 @@ pub struct Program {
     pub kept: Snapshot,
     /// Why it has no owner, if that is not the workload's doing.
     pub trouble: Option<String>,
+    /// None with one copy.
+    pub homes: Option<Box<Homes>>,
+    /// It has copies, and no fault takes the host that it starts on.
+    pub is_unharmed: bool,
     /// Of the reply that is being delivered.
     pub timing: Option<Timing>,
 }
@@ -68,6 +74,7 @@ pub struct Instance {
     pub settled: u64,
     pub restraint: Option<Restraint>,
     pub withheld: Vec<Event>,
+    pub stores: Option<Box<StoreLinks>>,
 }
 
 pub enum Life {
@@ -83,7 +90,13 @@ pub enum Restraint {
 }
 
 impl Program {
-    pub fn new(number: usize, slot: usize, Home { host, cell }: Home, disk: Disk) -> Self {
+    pub fn new(
+        number: usize,
+        slot: usize,
+        Home { host, cell }: Home,
+        disk: Disk,
+        has_copies: bool,
+    ) -> Self {
         Self {
             number,
             slot,
@@ -102,6 +115,8 @@ impl Program {
             untimed_call_failed: false,
             kept: Snapshot::default(),
             trouble: None,
+            homes: has_copies.then(Box::default),
+            is_unharmed: has_copies,
             timing: None,
         }
     }
@@ -116,8 +131,12 @@ impl Program {
 
     /// No script, boot, call or superseded instance is left.
     pub fn is_at_rest(&self) -> bool {
-        let rests = |it: &Instance| Some(it.address.instance) == self.owner && it.calls.is_empty();
+        let rests = |it: &Instance| match &it.life {
+            Life::Booting(boot) => boot.stands_by(),
+            Life::Open(_) => Some(it.address.instance) == self.owner && it.calls.is_empty(),
+        };
         self.script.is_empty()
+            && self.homes.as_ref().is_none_or(|it| it.queued.is_empty() && it.backlog.is_empty())
             && self.launches + self.asides == 0
             && self.instances.iter().all(rests)
     }
@@ -169,6 +188,7 @@ impl Program {
                 cx.timers.set(due, Alarm::Instance(it.address, Event::Synced(sync)));
             }
             (_, Event::Synced(sync)) => self.feed(index, cx, || sync.finish()),
+            (_, Event::Stores(event)) => self.use_stores(index, event, cx),
             (_, Event::Woken) => {
                 match it.life {
                     Life::Booting(_) => self.poll_boot(index, cx),
@@ -204,7 +224,11 @@ impl Program {
         let it = self.instances.swap_remove(index);
         self.owner.take_if(|owner| *owner == it.address.instance);
         cx.network.disconnect(it.client);
-        if let Life::Booting(_) = it.life {
+        for &(_, store, link) in it.stores.iter().flat_map(|links| &links.open) {
+            cx.hang_up(store, link);
+        }
+        self.staff_homes_soon(cx);
+        if matches!(&it.life, Life::Booting(boot) if !boot.is_a_standbys()) {
             self.launches -= 1;
             cx.booting -= 1;
         }

@@ -60,27 +60,32 @@ impl Score {
         }
     }
 
+    /// The SDK counts its timeout from the call, and the workload from the intended time.
+    fn judge(&self, intent: Intent, fate: Fate, now: Duration) -> (Fate, Duration) {
+        match (fate, now.saturating_sub(intent.at)) {
+            (Fate::Skipped, wait) => (fate, wait),
+            (Fate::Acked, wait) if wait <= self.timeout => (fate, wait),
+            _ => (Fate::Failed, self.timeout),
+        }
+    }
+
+    /// Counts a write a second time, as one of a program whose own host is never lost.
+    pub fn record_unharmed(&mut self, intent: Intent, fate: Fate, now: Duration) {
+        let Some(offset) = intent.at.checked_sub(self.measured.start) else { return };
+        let judged = self.judge(intent, fate, now);
+        count(&mut self.results.unharmed, offset, judged, now <= self.measured.end);
+    }
+
     pub fn record(&mut self, home: Home, intent: Intent, fate: Fate, now: Duration) {
-        let wait = now.saturating_sub(intent.at);
-        // The SDK counts its timeout from the call, and the workload from the intended time.
-        let fate = if fate == Fate::Acked && wait > self.timeout { Fate::Failed } else { fate };
+        let (fate, wait) = self.judge(intent, fate, now);
         self.answered += u64::from(fate == Fate::Acked);
         self.failed += u64::from(fate == Fate::Failed);
         let Some(offset) = intent.at.checked_sub(self.measured.start) else { return };
         let tally = tally(&mut self.results.cells[home.cell], intent.is_write);
-        let wait = match fate {
-            Fate::Skipped => return tally.skipped += 1,
-            Fate::Failed => {
-                tally.failed += 1;
-                self.timeout
-            }
-            Fate::Acked => {
-                tally.acked += 1;
-                tally.acked_in_time += u64::from(now <= self.measured.end);
-                wait
-            }
-        };
-        tally.second(offset.as_secs() as usize).record(wait);
+        count(tally, offset, (fate, wait), now <= self.measured.end);
+        if fate == Fate::Skipped {
+            return;
+        }
         self.unsorted.push((home, intent.is_write, wait));
         if self.unsorted.len() == SORTED_AT_ONCE {
             self.sort_by_host();
@@ -123,6 +128,18 @@ impl Score {
         }
         FleetResults { writes: all.writes, reads: all.reads, ..self.results }
     }
+}
+
+fn count(tally: &mut Tally, offset: Duration, (fate, wait): (Fate, Duration), is_in_time: bool) {
+    match fate {
+        Fate::Skipped => return tally.skipped += 1,
+        Fate::Failed => tally.failed += 1,
+        Fate::Acked => {
+            tally.acked += 1;
+            tally.acked_in_time += u64::from(is_in_time);
+        }
+    }
+    tally.second(offset.as_secs() as usize).record(wait);
 }
 
 fn note_host(tally: &mut Tally, waits: &Waits) {

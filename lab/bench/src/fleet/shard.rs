@@ -6,6 +6,7 @@ use super::network::Network;
 use super::port::{Address, Event, Mailbox};
 use super::program::Program;
 use super::score::{Home, Score};
+use super::stores::Stores;
 use super::timers::{Alarm, Timers};
 use crate::traffic::Traffic;
 use crate::witness::{History, Witness};
@@ -68,6 +69,9 @@ pub struct Context<'a> {
     pub now: Duration,
     pub mailbox: Arc<Mailbox>,
     pub network: Network,
+    pub stores: Stores,
+    /// Whether each home of a volume with copies should run an instance.
+    pub keeps_standbys: bool,
     pub timers: Timers,
     pub witness: Witness,
     pub score: Score,
@@ -127,7 +131,13 @@ impl<'a> Shard<'a> {
             for number in workload.programs_on(host) {
                 let disk = setup.disks.open(&number.to_string())?;
                 let home = Home { host: index, cell: setup.cell_of(number) };
-                programs.push(Program::new(number, programs.len(), home, disk));
+                programs.push(Program::new(
+                    number,
+                    programs.len(),
+                    home,
+                    disk,
+                    workload.has_copies(),
+                ));
             }
         }
         // By default the kernel may add 50 µs to each sleep, and so to each arrival and each sync.
@@ -135,11 +145,13 @@ impl<'a> Shard<'a> {
         let poll = Poll::new()?;
         let history =
             setup.history.clone().map(|(file, every)| History::new(file, setup.run, every));
-        let cx = Context {
+        let mut cx = Context {
             setup,
             now: setup.now(),
             mailbox: Mailbox::new(mio::Waker::new(poll.registry(), BELL)?),
             network: Network::new(setup, hosts, poll.registry().try_clone()?, BELL.0 + 1),
+            stores: Stores::new(setup, hosts),
+            keeps_standbys: true,
             timers: Timers::default(),
             witness: Witness::new(history, setup.journal.clone()),
             score: Score::new(hosts.len(), setup.site.cells.len(), workload.fleet.timeout_s.0),
@@ -153,6 +165,7 @@ impl<'a> Shard<'a> {
             value: Vec::new(),
             failure: None,
         };
+        (0..cx.stores.hosts.len()).for_each(|host| cx.start_store(host));
         Ok(Self {
             slots: programs.iter().map(|program| (program.number, program.slot)).collect(),
             programs,
@@ -173,12 +186,15 @@ impl<'a> Shard<'a> {
         let now = self.cx.read_clock();
         self.woke = now;
         self.cx.network.receive(self.cx.setup, &self.cx.mailbox, now);
+        self.cx.turn_stores();
         while let Some(alarm) = self.cx.timers.take_due(now) {
             match alarm {
                 Alarm::Instance(to, event) => {
                     self.programs[to.slot].handle(to.instance, event, &mut self.cx)
                 }
                 Alarm::Script(slot) => self.cx.chores.push_back(Chore::Script(slot)),
+                Alarm::Homes(slot) => self.programs[slot].staff_homes(&mut self.cx),
+                Alarm::Host(host, step) => self.take_host_step(host, step),
             }
         }
         self.deliver_mail()?;
@@ -226,8 +242,12 @@ impl<'a> Shard<'a> {
     fn sleep(&mut self, limit: Duration) -> io::Result<()> {
         let now = self.cx.read_clock();
         let arrival = self.start.zip(self.traffic.next_at()).map(|(start, at)| start + at);
-        let due =
-            [arrival, self.cx.timers.next_due(), self.cx.network.next_due(self.cx.setup, now)];
+        let due = [
+            arrival,
+            self.cx.timers.next_due(),
+            self.cx.stores.fleet.wake_at(),
+            self.cx.network.next_due(self.cx.setup, now),
+        ];
         let wait = due.into_iter().flatten().fold(limit, Duration::min).saturating_sub(now);
         let is_idle = !wait.is_zero() && !self.has_chores();
         if is_idle && wait < GRAIN {
@@ -259,6 +279,7 @@ impl<'a> Shard<'a> {
 
     fn deliver_mail(&mut self) -> io::Result<()> {
         loop {
+            self.cx.carry_for_stores();
             self.cx.mailbox.take(&mut self.mail);
             if self.mail.is_empty() {
                 break;

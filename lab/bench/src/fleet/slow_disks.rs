@@ -77,9 +77,28 @@ impl Disk for Slowed {
     }
 }
 
-enum Access {
+#[derive(Clone, Copy)]
+pub enum Access {
     Sync,
     Read,
+}
+
+impl Context<'_> {
+    /// Draws and counts what a slow spell adds to one use of the disk of one of the shard's hosts.
+    pub fn delay(&mut self, host: usize, access: Access) -> Duration {
+        let host = &self.network.hosts[host];
+        let during = host.slow_spells.as_ref().zip(self.now.checked_sub(self.score.measured.start));
+        let delay = during.map_or(Duration::ZERO, |(spells, at)| spells.draw(at, &mut self.rng));
+        if !delay.is_zero() {
+            let delayed = &mut self.score.results.delayed;
+            delayed.hosts.insert(host.number);
+            match access {
+                Access::Sync => delayed.syncs += 1,
+                Access::Read => delayed.reads += 1,
+            }
+        }
+        delay
+    }
 }
 
 /// A sync or a read that the disk has not seen yet.
@@ -93,17 +112,9 @@ pub struct HeldOp {
 impl HeldOp {
     /// Sets an alarm for it, or gives it back if the disk is quick now. `host` counts among the shard's hosts.
     pub fn delay(self: Box<Self>, from: Address, host: usize, cx: &mut Context) -> Option<Self> {
-        let host = &cx.network.hosts[host];
-        let during = host.slow_spells.as_ref().zip(cx.now.checked_sub(cx.score.measured.start));
-        let delay = during.map_or(Duration::ZERO, |(spells, at)| spells.draw(at, &mut cx.rng));
+        let delay = cx.delay(host, self.access);
         if delay.is_zero() {
             return Some(*self);
-        }
-        let delayed = &mut cx.score.results.delayed;
-        delayed.hosts.insert(host.number);
-        match self.access {
-            Access::Sync => delayed.syncs += 1,
-            Access::Read => delayed.reads += 1,
         }
         cx.timers.set(cx.now + delay, Alarm::Instance(from, Event::DiskDelayed(self)));
         None

@@ -15,6 +15,9 @@ const LOOK_UP: Duration = Duration::from_millis(10);
 /// A mesh that has let nothing through for this long past a call's timeout is given up on.
 const TIMEOUT: Duration = Duration::from_secs(10);
 
+/// How long a run waits for three copies, unless its workload expects another time.
+const MENDING: Duration = Duration::from_secs(120);
+
 impl Shard<'_> {
     pub fn run(mut self) -> Result<FleetResults> {
         self.boot()?;
@@ -74,6 +77,7 @@ impl Shard<'_> {
                     .add_steps(script::of_fault(planned, nth, zero, foreign), &mut self.cx);
             }
         }
+        self.plan_host_faults(zero);
         let over = end.max(zero + setup.plan.last_fault_ends());
         self.work_until(|shard| shard.cx.now + LOOK_UP >= zero)?;
         let earlier_hedges = self.cx.network.hedges();
@@ -83,13 +87,26 @@ impl Shard<'_> {
                 && setup.signals.calm.load(Relaxed)
         })?;
         self.cx.score.results.hedges = self.cx.network.hedges() - earlier_hedges;
+        self.await_mending()?;
         self.come_to_rest()
+    }
+
+    /// Works until every volume has three copies, or has missed the workload's bound for that.
+    fn await_mending(&mut self) -> Result<()> {
+        let bound = self.cx.setup.plan.workload.expect.get("copies.mend_s");
+        let bound = bound.and_then(|&it| Duration::try_from_secs_f64(it).ok()).unwrap_or(MENDING);
+        self.work_until(|shard| {
+            let mut damaged = shard.programs.iter().filter_map(|it| it.homes.as_ref()?.damaged_at);
+            damaged.all(|since| shard.cx.now - since > bound)
+        })
     }
 
     fn reboot(&mut self) -> Result<()> {
         self.work_until(|shard| shard.programs.iter().all(|it| it.asides == 0))?;
         self.cx.launches.clear();
+        self.cx.keeps_standbys = false;
         for program in &mut self.programs {
+            program.give_up_on_homes(&mut self.cx);
             while let Some(last) = program.instances.len().checked_sub(1) {
                 program.end(last, &mut self.cx);
             }
@@ -99,6 +116,10 @@ impl Shard<'_> {
             program.trouble = None;
             program.script.clear();
             program.add_steps([Step::Boot(Reason::Last)], &mut self.cx);
+        }
+        for host in 0..self.cx.stores.hosts.len() {
+            self.cx.kill_store(host);
+            self.cx.start_store(host);
         }
         self.come_to_rest()?;
         for program in self.programs.iter().filter(|program| program.owner.is_none()) {

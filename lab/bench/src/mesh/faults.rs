@@ -64,8 +64,8 @@ impl OwnMesh {
         let holds = || self.gateway_holds.lock().expect("no holder of the lock panics");
         let mut victims: Vec<usize> = (0..self.gateways.len()).collect();
         let mut held = holds();
-        match (kind, kind.gateways()) {
-            (FaultKind::ZoneOutage { zone, .. }, _) => {
+        match (kind.lost_zone(), kind.gateways()) {
+            (Some(zone), _) => {
                 victims.retain(|&gateway| workload.zone_of(gateway) == zone);
             }
             (_, Some(count)) => {
@@ -107,7 +107,7 @@ impl OwnMesh {
     ) -> Result<Duration> {
         let scope = Scope { workload, number, cell };
         let victims = match (kind, kind.nodes()) {
-            (FaultKind::ZoneOutage { zone, .. }, _) => {
+            _ if let Some(zone) = kind.lost_zone() => {
                 let in_zone = |&node: &usize| workload.zone_of(self.numbers[node]) == zone;
                 self.hold(self.nodes_in(scope).into_iter().filter(in_zone), usize::MAX, true)
             }

@@ -1,7 +1,7 @@
 //! The `[[fault]]` tables of a workload.
 
 use super::link_fault::LinkFault;
-use super::{Millis, Pick, Seconds, Share, SlowDisk};
+use super::{HostLoss, Millis, Pick, Seconds, Share, SlowDisk, StoreTamper};
 use serde::Deserialize;
 use std::ops::Range;
 use std::time::Duration;
@@ -149,6 +149,8 @@ pub enum FaultKind {
         with: Flooding,
     },
     HostSlowDisk(SlowDisk),
+    HostLoss(HostLoss),
+    StoreTamper(StoreTamper),
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Deserialize)]
@@ -201,9 +203,10 @@ impl FaultKind {
     /// How long it lasts. Clones of a program have no end: one of them stays.
     pub fn length(&self) -> Duration {
         match *self {
-            Self::ProgramClone { .. } | Self::CellGrowth { .. } | Self::NodePanic { .. } => {
-                Duration::ZERO
-            }
+            Self::ProgramClone { .. }
+            | Self::CellGrowth { .. }
+            | Self::NodePanic { .. }
+            | Self::StoreTamper(_) => Duration::ZERO,
             Self::NodeKill { for_s, .. }
             | Self::NodeStop { for_s, .. }
             | Self::NodePause { for_s, .. }
@@ -221,6 +224,7 @@ impl FaultKind {
             | Self::ProgramPause { for_s, .. }
             | Self::HostNetwork { for_s, .. }
             | Self::HostSlowDisk(SlowDisk { for_s, .. })
+            | Self::HostLoss(HostLoss { for_s, .. })
             | Self::HostFlood { for_s, .. } => for_s.0,
         }
     }
@@ -243,15 +247,38 @@ impl FaultKind {
     /// Whether it harms nodes, or their links.
     pub fn takes_nodes(&self) -> bool {
         self.nodes().is_some()
-            || matches!(self, Self::ZoneOutage { .. } | Self::CellRecovery { .. })
+            || self.lost_zone().is_some()
+            || matches!(self, Self::CellRecovery { .. })
+    }
+
+    /// The zone whose nodes and gateways it ends.
+    pub fn lost_zone(&self) -> Option<usize> {
+        match *self {
+            Self::ZoneOutage { zone, .. } => Some(zone),
+            Self::HostLoss(loss) => loss.zone,
+            _ => None,
+        }
+    }
+
+    pub fn needs_copies(&self) -> bool {
+        matches!(self, Self::HostLoss(_) | Self::StoreTamper(_))
+    }
+
+    /// Whether it boots a program on a forged directory, which one with copies does not have.
+    pub fn forges_a_disk(&self) -> bool {
+        matches!(
+            self,
+            Self::ProgramRollback { .. }
+                | Self::ProgramTamper { .. }
+                | Self::ProgramClone { stale: true, .. }
+        )
     }
 
     /// The disk that its nodes restart on, if it ends them.
     pub fn restart_disk(&self) -> Option<NodeDisk> {
         match *self {
             Self::NodeKill { disk, .. } | Self::NodeStop { disk, .. } => Some(disk),
-            Self::ZoneOutage { .. } => Some(NodeDisk::Kept),
-            _ => None,
+            _ => self.lost_zone().map(|_| NodeDisk::Kept),
         }
     }
 
@@ -293,6 +320,8 @@ impl FaultKind {
             | Self::ProgramPause { programs, .. } => Some(programs),
             Self::HostNetwork { hosts, .. } | Self::HostFlood { hosts, .. } => Some(hosts),
             Self::HostSlowDisk(slow) => slow.hosts.as_mut(),
+            Self::HostLoss(loss) => loss.hosts.as_mut(),
+            Self::StoreTamper(tamper) => Some(&mut tamper.hosts),
             Self::CellGrowth { volumes } => Some(volumes),
             _ => None,
         }

@@ -6,6 +6,7 @@ use std::fmt::Display;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 use tallyguard_protocol::cell::{MAX_VOLUMES, VOTER_COUNTS};
+use tallyguard_protocol::group::COPIES;
 
 const MAX_NODES: usize = 256;
 const MAX_GATEWAYS_TAKEN: usize = 64;
@@ -93,12 +94,14 @@ fn mesh(Workload { mesh, .. }: &Workload) -> Checked {
     place.within("zones", mesh.zones, 1..=MAX_NODES)
 }
 
-fn fleet(Workload { fleet, .. }: &Workload) -> Checked {
+fn fleet(Workload { fleet, mesh, .. }: &Workload) -> Checked {
     let place = Place::Table("fleet");
     place.within("programs", fleet.programs, 1..=MAX_PROGRAMS)?;
     place.within("hosts", fleet.hosts, 1..=MAX_PROGRAMS)?;
-    let problem = format!("must be 1, not {}: a volume has one copy", fleet.copies);
-    place.require("copies", fleet.copies == 1, problem)?;
+    let problem = format!("must be 1 or {COPIES}, not {}", fleet.copies);
+    place.require("copies", [1, COPIES].contains(&fleet.copies), problem)?;
+    let has_homes = fleet.copies == 1 || mesh.zones == COPIES && fleet.hosts >= COPIES;
+    place.require("copies", has_homes, "needs three zones, and a host in each")?;
     place.within("keys_per_volume", fleet.keys_per_volume, 1..=u32::MAX)?;
     let [least, most] = fleet.value_bytes;
     place.within("value_bytes", most, 0..=MAX_VALUE)?;
@@ -132,10 +135,20 @@ fn fault(place: Place, fault: &Fault, workload: &Workload) -> Checked {
     }
     let flaps_slowly = fault.kind.flap().is_none_or(|flap| flap >= SHORTEST_FLAP);
     place.require("flap_s", flaps_slowly, "must be at least 0.001")?;
+    match workload.has_copies() {
+        true => {
+            place.require("kind", !fault.kind.forges_a_disk(), "needs one copy; use `store-tamper`")
+        }
+        false => place.require("kind", !fault.kind.needs_copies(), "needs `copies = 3`"),
+    }?;
     let programs = |count| place.within("programs", count, 0..=fleet.programs);
     match fault.kind {
         FaultKind::LinkFault(link) => link_fault(place, link, nodes),
         FaultKind::HostSlowDisk(slow) => slow_disk(place, slow, workload),
+        FaultKind::HostLoss(loss) => {
+            hosts_or_zone(place, fault.kind, (loss.hosts, loss.zone), workload)
+        }
+        FaultKind::StoreTamper(tamper) => place.within("hosts", tamper.hosts, 0..=fleet.hosts),
         FaultKind::NodeClone { count, .. } => place.within("count", count, 1..=MAX_NODES),
         FaultKind::GatewayKill { count, .. } | FaultKind::GatewayPause { count, .. } => {
             place.within("count", count, 1..=MAX_GATEWAYS_TAKEN)
@@ -164,14 +177,23 @@ fn fault(place: Place, fault: &Fault, workload: &Workload) -> Checked {
     }
 }
 
-fn slow_disk(place: Place, fault: SlowDisk, workload: &Workload) -> Checked {
-    let one_of = "a host-slow-disk takes one of `hosts` and `zone`";
-    match (fault.hosts, fault.zone) {
+fn hosts_or_zone(
+    place: Place,
+    kind: FaultKind,
+    given: (Option<usize>, Option<usize>),
+    workload: &Workload,
+) -> Checked {
+    let one_of = format!("a {} takes one of `hosts` and `zone`", kind.name());
+    match given {
         (Some(hosts), None) => place.within("hosts", hosts, 0..=workload.fleet.hosts),
         (None, Some(zone)) => place.within("zone", zone, 0..=workload.mesh.zones - 1),
         (Some(_), Some(_)) => place.require("zone", false, one_of),
         (None, None) => place.require("kind", false, one_of),
-    }?;
+    }
+}
+
+fn slow_disk(place: Place, fault: SlowDisk, workload: &Workload) -> Checked {
+    hosts_or_zone(place, FaultKind::HostSlowDisk(fault), (fault.hosts, fault.zone), workload)?;
     let is_in_order = !fault.delay_ms.range().is_empty();
     place.require("delay_ms", is_in_order, "must give the shorter delay first")
 }

@@ -1,6 +1,7 @@
 //! Workload files, as `workloads/README.md` describes them.
 
 mod fault;
+mod host_faults;
 mod limits;
 mod link_fault;
 mod parse;
@@ -9,6 +10,7 @@ mod slow_disk;
 mod tests;
 
 pub use fault::{Fault, FaultKind, Flooding, Tamper, Target};
+pub use host_faults::{HostLoss, ReturningDisk, StoreDamage, StoreTamper};
 pub use link_fault::{Direction, LinkFault, Peers};
 pub use parse::BadWorkload;
 pub use slow_disk::{Delay, SlowDisk};
@@ -16,6 +18,7 @@ pub use slow_disk::{Delay, SlowDisk};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
+use tallyguard_protocol::group::COPIES;
 
 #[derive(Debug, Clone, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -191,5 +194,19 @@ impl Workload {
         let scaled = |number: f64| (number * factor * (1.0 - 1e-12)).ceil();
         rates.into_iter().for_each(|rate| *rate = scaled(*rate));
         counts.into_iter().for_each(|count| *count = scaled(*count as f64) as usize);
+        if self.has_copies() {
+            self.fleet.hosts = self.fleet.hosts.max(COPIES);
+        }
+    }
+
+    pub fn has_copies(&self) -> bool {
+        self.fleet.copies > 1
+    }
+
+    /// Hosts that fill no group stay idle, so the run leaves them out.
+    fn drop_idle_hosts(&mut self) {
+        if self.has_copies() {
+            self.fleet.hosts -= self.fleet.hosts % COPIES;
+        }
     }
 }

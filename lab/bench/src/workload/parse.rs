@@ -45,6 +45,7 @@ impl Workload {
                 source.locate(Impossible { problem, ..found })
             })?;
         }
+        workload.drop_idle_hosts();
         Ok(workload)
     }
 }

@@ -55,7 +55,7 @@ fn a_mistake_is_refused_with_its_key_and_line() {
         ("value_bytes = [32, 256]", "value_bytes = [1, 2000000]", "value_bytes"),
         ("zipf = 0.8", "zipf = nan", "zipf"),
         ("zipf = 0.8", "key_zipf = -1", "key_zipf"),
-        ("keys_per_volume = 64", "copies = 3\nkeys_per_volume = 64", "copies"),
+        ("keys_per_volume = 64", "copies = 2\nkeys_per_volume = 64", "copies"),
         ("keys_per_volume = 64", "copies = 0\nkeys_per_volume = 64", "copies"),
         ("kind = \"node-pause\"", "kind = \"host-loss\"", "kind"),
         ("kind = \"node-pause\"", "kind = \"store-tamper\"", "kind"),

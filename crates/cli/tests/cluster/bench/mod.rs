@@ -3,6 +3,7 @@
 mod audit;
 mod breakdown;
 mod cells;
+mod copies;
 mod link_faults;
 mod node_faults;
 mod program_faults;

@@ -1,0 +1,61 @@
+//! Workloads with three copies. The small workload's six hosts are one group, with four programs on each.
+
+use super::{ARRIVALS, Bench, Report, with_faults};
+use crate::support::run;
+
+fn with_copies(faults: &[&str]) -> Bench {
+    Bench::new(&with_faults(faults).replace("[fleet]", "[fleet]\ncopies = 3"))
+}
+
+#[track_caller]
+fn play(faults: &[&str]) -> Report {
+    let report = with_copies(faults).passes(&[]);
+    assert_eq!((report.arrivals(), report.get("copies.unmended")), (ARRIVALS, 0.0));
+    report
+}
+
+#[test]
+fn a_lost_hosts_programs_move_with_no_call_skipped_and_its_empty_disk_is_mended() {
+    let report = play(&[r#"at_s = 0.5, kind = "host-loss", hosts = 1, for_s = 3"#]);
+    assert_eq!(report.get("writes.skipped") + report.get("reads.skipped"), 0.0);
+    // On a crowded machine, other programs may have moved to that host.
+    assert!(report.get("takeovers.count") > 0.0 && report.get("copies.mend_s") >= 3.0);
+    assert!((1.0..report.get("writes.acked")).contains(&report.get("unharmed.acked")));
+}
+
+#[test]
+fn a_lost_zone_takes_its_nodes_too_and_loses_no_write() {
+    let report = play(&[r#"at_s = 0.5, kind = "host-loss", zone = 1, for_s = 3, disk = "old""#]);
+    assert!(report.get("takeovers.count") > 0.0 && report.get("mesh.rejoin_s") > 0.0);
+}
+
+#[test]
+fn a_zones_stalled_disks_stop_no_write() {
+    // With one copy, this stall fails every write of that zone.
+    let stall = r#"at_s = 0, kind = "host-slow-disk", zone = 1, for_s = 2, delay_ms = 3600000"#;
+    assert_eq!(play(&[stall]).get("slow_disks.hosts"), 2.0);
+}
+
+#[test]
+fn a_copy_that_is_erased_under_its_store_is_fetched_again() {
+    let report = play(&[r#"at_s = 0.5, kind = "store-tamper", hosts = 1, how = "erase""#]);
+    assert!(report.get("copies.mend_s") > 0.0);
+}
+
+#[test]
+fn crashed_and_paused_programs_are_replaced() {
+    play(&[
+        r#"at_s = 0.2, kind = "program-crash", programs = 6, for_s = 0.1"#,
+        r#"at_s = 0.3, kind = "program-crash", programs = 6, for_s = 3"#,
+        r#"at_s = 0.4, kind = "program-pause", programs = 6, for_s = 2"#,
+    ]);
+}
+
+#[test]
+fn what_needs_another_number_of_copies_is_refused() {
+    let loss = with_faults(&[r#"at_s = 1, kind = "host-loss", hosts = 1, for_s = 1"#]);
+    run(&mut Bench::new(&loss).command(&[])).fails(2, "needs `copies = 3`");
+    let rollback = r#"at_s = 1, kind = "program-rollback", programs = 1, for_s = 1"#;
+    run(&mut with_copies(&[rollback]).command(&[])).fails(2, "needs one copy");
+    run(&mut with_copies(&[]).command(&["--host-disk", "real"])).fails(2, "can only be modelled");
+}

@@ -1,0 +1,294 @@
+//! A shard's stores: the real cores, on modelled disks, reading heads through their hosts' agents.
+//!
+//! A group's hosts share a shard, so a message to a store is a call. It is not encrypted.
+
+use super::Setup;
+use super::network::Client;
+use super::port::{Address, Event, Port};
+use super::shard::Context;
+use super::slow_disks::Access;
+use super::timers::Alarm;
+use rustc_hash::FxHashMap;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+use std::{fmt, io};
+use tallyguard_adversary::net::Captured;
+use tallyguard_protocol::copied_volume::CopiedVolume;
+use tallyguard_protocol::envelope::Envelope;
+use tallyguard_protocol::head_reader::HeadReader;
+use tallyguard_protocol::ids::PublicKey;
+use tallyguard_protocol::keys::Secret;
+use tallyguard_protocol::store_link::{LinkPeer, ProgramPeer};
+use tallyguard_protocol::token::{Credentials, Identity};
+use tallyguard_sdk::copies::{FromStore, StoreInbox, StoreLinkId, StoreNetwork, ToStore};
+use tallyguard_store_core::testbed::{FleetDelays, FleetOutput, StoreFleet};
+use tallyguard_store_core::{CoreSettings, LinkNumber, ShelfOp, VolumeOp};
+
+/// As in the store's process.
+const READER_TICK: Duration = Duration::from_millis(25);
+/// How long an attempt to reach a silent host takes to fail.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What an instance asks of the network to its stores, and what comes back.
+pub enum LinkEvent {
+    Start(StoreInbox),
+    Beat,
+    Dial(StoreLinkId, PublicKey),
+    Send(StoreLinkId, ToStore),
+    HangUp(StoreLinkId),
+    Up(StoreLinkId),
+    Receive(StoreLinkId, FromStore),
+    Down(StoreLinkId),
+}
+
+impl StoreNetwork for Port {
+    fn start(&self, inbox: StoreInbox) {
+        self.post(Event::Stores(LinkEvent::Start(inbox)));
+    }
+
+    fn dial(&self, link: StoreLinkId, machine: PublicKey) -> io::Result<()> {
+        self.post(Event::Stores(LinkEvent::Dial(link, machine)));
+        Ok(())
+    }
+
+    fn send(&self, link: StoreLinkId, message: ToStore) {
+        self.post(Event::Stores(LinkEvent::Send(link, message)));
+    }
+
+    fn hang_up(&self, link: StoreLinkId) {
+        self.post(Event::Stores(LinkEvent::HangUp(link)));
+    }
+
+    fn report(&self, line: fmt::Arguments) {
+        tracing::debug!("{line}");
+    }
+}
+
+/// Stores are numbered as the shard's hosts are. With one copy there are none.
+#[derive(Default)]
+pub struct Stores {
+    pub fleet: StoreFleet,
+    pub hosts: Vec<StoreHost>,
+    by_machine: FxHashMap<PublicKey, usize>,
+    callers: FxHashMap<u64, Caller>,
+    readers_ticked: Duration,
+}
+
+#[derive(Default)]
+pub struct StoreHost {
+    /// None while the host is lost.
+    reader: Option<(HeadReader, Client)>,
+    /// Links that its loss has ended. Their other ends learn so only when it is back.
+    broken_callers: Vec<Caller>,
+    pub broken_links: Vec<(usize, LinkNumber)>,
+}
+
+#[derive(Clone, Copy)]
+struct Caller {
+    address: Address,
+    link: StoreLinkId,
+    /// What the two zones add to a message and its answer.
+    round_trip: Duration,
+}
+
+/// One instance's side of its links.
+pub struct StoreLinks {
+    peer: LinkPeer,
+    inbox: Option<StoreInbox>,
+    pub open: Vec<(StoreLinkId, usize, LinkNumber)>,
+}
+
+impl StoreLinks {
+    /// None with one copy.
+    pub fn of(credentials: &Credentials) -> Option<Box<Self>> {
+        let volume = CopiedVolume::of_launch(credentials)?;
+        let Identity { manifest, machine, key, .. } = credentials.identity();
+        let (zone, launch) = (volume.group().zone_of(machine)?, key.owner_id());
+        let security_version = manifest.security_version;
+        let peer = ProgramPeer { machine, zone, launch, security_version, volume };
+        Some(Box::new(Self { peer: LinkPeer::Program(peer.into()), inbox: None, open: Vec::new() }))
+    }
+}
+
+impl Stores {
+    pub fn new(setup: &Setup, hosts: &[usize]) -> Self {
+        let workload = &setup.plan.workload;
+        if !workload.has_copies() {
+            return Self::default();
+        }
+        let delays = FleetDelays { network: workload.zone_rtt() / 2, ..FleetDelays::default() };
+        let fleet = StoreFleet::new(delays, workload.seed ^ hosts[0] as u64).with_timed_disks();
+        let mut stores = Self { fleet, ..Self::default() };
+        for &host in hosts {
+            let (machine, authority) = (setup.machines[host].key.public(), setup.site.authority());
+            let (capacity, seed, periods) = (u64::MAX / 2, 0, Default::default());
+            let settings = CoreSettings { machine, authority, capacity, seed, periods };
+            stores.by_machine.insert(machine, stores.fleet.add(setup.now(), settings));
+            stores.hosts.push(StoreHost::default());
+        }
+        stores
+    }
+
+    pub fn host_of(&self, machine: PublicKey) -> usize {
+        self.by_machine[&machine]
+    }
+
+    pub fn is_lost(&self, host: usize) -> bool {
+        self.hosts[host].reader.is_none()
+    }
+}
+
+impl Context<'_> {
+    pub fn start_store(&mut self, host: usize) {
+        self.stores.fleet.start(self.now, host);
+        let credentials = self.setup.site.store_credentials(&self.network.hosts[host].machine);
+        let reader = HeadReader::new(Arc::new(credentials), &Secret::random());
+        let store = &mut self.stores.hosts[host];
+        store.reader = Some((reader, self.network.connect_store(host)));
+        for Caller { address, link, .. } in store.broken_callers.drain(..) {
+            self.mailbox.post(address, Event::Stores(LinkEvent::Down(link)));
+        }
+        for (store, link) in std::mem::take(&mut store.broken_links) {
+            self.hang_up(store, link);
+        }
+    }
+
+    /// Cuts its power. No caller is told.
+    pub fn kill_store(&mut self, host: usize) {
+        if let Some((_, client)) = self.stores.hosts[host].reader.take() {
+            self.network.disconnect(client);
+        }
+        self.stores.fleet.run_until(self.now);
+        self.carry_for_stores();
+        self.stores.fleet.kill(self.now, host);
+        self.carry_for_stores();
+    }
+
+    /// Does what an instance on `host` has asked for, or tells it what has come.
+    pub fn carry(&mut self, from: Address, host: usize, links: &mut StoreLinks, event: LinkEvent) {
+        let place = |id| links.open.iter().position(|&(it, ..)| it == id);
+        match (event, &links.inbox) {
+            (LinkEvent::Start(inbox), _) => {
+                links.inbox = Some(inbox);
+                self.timers.set_beat(self.now, from);
+            }
+            (LinkEvent::Dial(link, machine), _) => self.dial(from, host, links, link, machine),
+            (LinkEvent::Send(id, message), _) => {
+                if let Some((_, store, link)) = place(id).map(|at| links.open[at]) {
+                    self.stores.fleet.request(self.now, store, link, message);
+                }
+            }
+            (LinkEvent::HangUp(id), _) => {
+                if let Some((_, store, link)) = place(id).map(|at| links.open.swap_remove(at)) {
+                    self.hang_up(store, link);
+                }
+            }
+            (_, None) => unreachable!("the network is started first"),
+            (LinkEvent::Beat, Some(inbox)) => {
+                inbox.tick();
+                self.timers.set_beat(self.now, from);
+            }
+            (LinkEvent::Up(id), Some(inbox)) => inbox.link_up(id),
+            (LinkEvent::Receive(id, message), Some(inbox)) => inbox.receive(id, message),
+            (LinkEvent::Down(id), Some(inbox)) => {
+                links.open.retain(|&(it, ..)| it != id);
+                inbox.link_down(id);
+            }
+        }
+    }
+
+    fn dial(
+        &mut self,
+        address: Address,
+        host: usize,
+        links: &mut StoreLinks,
+        link: StoreLinkId,
+        machine: PublicKey,
+    ) {
+        let (store, workload) = (self.stores.host_of(machine), &self.setup.plan.workload);
+        let Some(number) = self.stores.fleet.connect(self.now, store, links.peer.clone()) else {
+            return self.tell(address, DIAL_TIMEOUT, LinkEvent::Down(link));
+        };
+        let zone = |host: usize| workload.zone_of(self.network.hosts[host].number);
+        let round_trip = workload.zone_rtt() * u32::from(zone(host) != zone(store));
+        self.stores.callers.insert(number.0, Caller { address, link, round_trip });
+        links.open.push((link, store, number));
+        self.tell(address, round_trip, LinkEvent::Up(link));
+    }
+
+    pub fn hang_up(&mut self, store: usize, link: LinkNumber) {
+        self.stores.callers.remove(&link.0);
+        self.stores.fleet.disconnect(self.now, store, link);
+    }
+
+    fn tell(&mut self, to: Address, delay: Duration, event: LinkEvent) {
+        match delay.is_zero() {
+            true => self.mailbox.post(to, Event::Stores(event)),
+            false => self.timers.set(self.now + delay, Alarm::Instance(to, Event::Stores(event))),
+        }
+    }
+
+    /// Gives the stores the time, and what their agents have brought.
+    pub fn turn_stores(&mut self) {
+        self.stores.fleet.run_until(self.now);
+        for (host, envelope) in std::mem::take(&mut self.network.for_stores) {
+            self.use_reader(host, |reader, now| reader.receive(envelope.envelope(), now));
+        }
+        if self.now >= self.stores.readers_ticked + READER_TICK {
+            self.stores.readers_ticked = self.now;
+            let date = SystemTime::now().into();
+            for host in 0..self.stores.hosts.len() {
+                self.use_reader(host, |reader, now| {
+                    reader.note_date(date);
+                    reader.tick(now);
+                });
+            }
+        }
+    }
+
+    fn use_reader(&mut self, host: usize, input: impl FnOnce(&mut HeadReader, Duration)) {
+        let Some((reader, client)) = &mut self.stores.hosts[host].reader else { return };
+        input(reader, self.now);
+        while let Some(reading) = reader.next_reading() {
+            self.stores.fleet.give_reading(self.now, host, reading);
+        }
+        let output = reader.take_output();
+        let mut rest = &output[..];
+        while let Some(envelope) = Envelope::read(&mut rest).expect("the reader made it") {
+            self.network.send(self.setup, *client, Captured::new(envelope), self.now);
+        }
+    }
+
+    /// Times the stores' disks, and posts their answers.
+    pub fn carry_for_stores(&mut self) {
+        while let Some(output) = self.stores.fleet.next_output() {
+            match output {
+                FleetOutput::Answer { link, message, .. } => {
+                    if let Some(&to) = self.stores.callers.get(&link.0) {
+                        self.tell(to.address, to.round_trip, LinkEvent::Receive(to.link, message));
+                    }
+                }
+                FleetOutput::Closed { store, link } => match self.stores.callers.remove(&link.0) {
+                    Some(to) if self.stores.is_lost(store) => {
+                        self.stores.hosts[store].broken_callers.push(to)
+                    }
+                    Some(to) => self.tell(to.address, to.round_trip, LinkEvent::Down(to.link)),
+                    None => {}
+                },
+                FleetOutput::ReadHead { store, volume, ticket } => {
+                    self.use_reader(store, |reader, now| reader.ask(&volume, ticket, now))
+                }
+            }
+        }
+        while let Some((host, job)) = self.stores.fleet.next_job() {
+            let mut end = self.now;
+            for _ in 0..job.op.syncs() {
+                end += self.setup.disks.draw_sync(&mut self.rng) + self.delay(host, Access::Sync);
+            }
+            if let ShelfOp::On(_, VolumeOp::Read { .. }) = job.op {
+                end += self.delay(host, Access::Read);
+            }
+            self.stores.fleet.finish_job_at(end, host, job);
+        }
+    }
+}
