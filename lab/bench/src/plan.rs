@@ -308,7 +308,7 @@ mod tests {
         let hosts: Vec<_> = plan.faults.iter().map(|fault| &fault.hosts).collect();
         assert_eq!(Vec::from_iter(hosts.iter().map(|it| it.len())), [20, 1, 20, 20, 5]);
         let hottest = (0..40_000).max_by(|&a, &b| plan.shares[a].total_cmp(&plan.shares[b]));
-        assert_eq!(*hosts[1], [hottest.unwrap() % 2000]);
+        assert_eq!(*hosts[1], [hottest.unwrap() % 1998], "two hosts fill no group");
 
         let fault = |keys| format!("[[fault]]\nkind = \"host-slow-disk\"\ndelay_ms = 1\n{keys}\n");
         let text = include_str!("../../../workloads/smoke.toml").to_owned()
