@@ -53,6 +53,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Rejoin](rejoin.md) | How does a node come back when its disk may be old? |
 | | [A cell that lives for years](large-cells.md) | What breaks at ten million records? |
 | | [Dormant records](dormant-records.md) | How do checkpoints and rejoins avoid the records that do not change? |
+| | [Slow voters](slow-voters.md) | When does a slow disk cost its vote, and how soon is a lost message sent again? |
 | | [The margin after a zone's loss](zone-margin.md) | How do the tools know where a spare must go? |
 | | [One group](one-group.md) | Should a cell run several Raft groups? |
 | | [Recovery](recovery.md) | What opens a cell whose majority has restarted? |
@@ -128,6 +129,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [What the fixes of 0.6 cost](cost-of-the-fixes-of-0-6.md) | Did Keyhold get slower? |
 | | [What the fleet costs](fleet-cost.md) | Which savings were the SDK's, and which only the benchmark's? |
 | | [A fleet for ten cells](ten-cell-fleet.md) | How are 400,000 programs run and checked through a cell's recovery? |
+| | [Where the time goes](where-the-time-goes.md) | What does each phase wait for at full size, and what gives way first? |
 | | [Separate machines](separate-machines.md) | Why was one cell no quicker there than release 0.4? |
 | | [The benchmark's checks](benchmark-checks.md) | How is every answer checked at full load? |
 | | [The code against its design](rule-audit.md) | What did a model that did not write it find? |

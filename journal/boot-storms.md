@@ -72,3 +72,20 @@ storm that is spread over 10,000 hosts looks large, and is hardly paced.
 
 A run at half of Keyhold's load on one 32-core machine told us little. The mesh had twelve cores and used eight, and seconds with no fault reached 70 ms.
 It did show that the storm's slowest writes waited at gateways, which led to the probes.
+
+## One pace
+
+A lost zone's 13,333 programs took 3 s to return at 3,750 a second, and a takeover should take 2. The pace had also grown four ramps, a guess at whether programs were running, and
+the agents' signal of a large storm. All of those existed because the pace could outlast a launch's timeout. At 15,000 a second it cannot, so they are gone. One rate limit is left, and a
+handshake's thread rests only after it has had to wait for a core.
+
+| Three runs of each | 3,750 a second, with ramps | 15,000 a second |
+|---|---|---|
+| `boot-rush.toml` on one quiet machine: 6,000 boots, s | 2.42, 2.40, 2.43 | 0.71, 0.65, 0.68 |
+| The p99 of its worst second, ms. That of the whole run is about 2.7. | 13, 13, 15 | 17, 17, 15 |
+| [Thirty machines](where-the-time-goes.md) at Keyhold's load: 13,333 boots, s | 3.07, 3.00, 3.01 | 1.07, 0.85, 0.87 |
+| The median machine's p99 in its worst second, ms. A calm run's p99 is 9.3. | 54, 24, 19 | 58, 57, 51 |
+
+**The boots' target of 1.5 s is met. The target that others' p99 at most doubles is missed, and by more than before.** One machine was starved in the first pair of runs.
+During the quick storm the voters were 44% idle, yet they made half as many disk writes and sent fewer packets than when calm. So we suspect the node's one thread that both applies claims and votes, but we did not trace it.
+Each node also logs a line for each claim. Boots were not made cheaper: a cached public key and Edwards multiplication would save about a fifth of a handshake, and handshakes' threads were not the limit.

@@ -146,7 +146,7 @@ This table is as of release 0.6, so the one above overrides it, and the tests of
 | [X306](X306-a-taken-back-append-with-no-notice.md) | A taken-back append ends a successor that has no notice. | partly fixed (after later launches); the rest reasoned on paper, nothing built | `a_predecessor_may_take_back_an_append_though_other_launches`, `known_issue_a_predecessor_that_has_closed` |
 | [X330](X330-a-backup-ended-an-owner-whose-child-writes.md) | A backup beside a child that writes, or `touch -m`, ended a bare owner. | fixed, but for `touch -m` between a write and its sync (same report as X303's damage) | `an_owner_whose_child_writes_goes_on`, `an_owner_goes_on_when_just_the_date`, `known_issue_an_owner_goes_on_when_the_date_of_unsynced_bytes_is_set` |
 | [X333](X333-a-hooks-mark-outlived-it.md) | SQLAlchemy's mark of a running hook outlived it. | partly fixed (X361 is left) | `test_a_session_whose_hook_has_raised_is_not_kept_alive` |
-| [X391](X391-a-permit-was-granted-beside-a-slow-voter.md) | A permit can be granted beside a voter whose syncs take up to a second. | tried without success (the fix was undone) | known_issue_no_permit_is_granted_beside_a_voter_with_a_slow_disk, crates/cli/tests/cluster/node/slow_disks.rs |
+| [X391](X391-a-permit-was-granted-beside-a-slow-voter.md) | A permit can be granted beside a voter whose syncs take up to a second. | fixed | a_voter_with_a_slow_disk_is_named_and_no_permit_is_granted_until_it_is_quick_again |
 | [X455](X455-a-name-of-0.5-passes-for-new.md) | A name that 0.5 created passes for new in another directory, until it boots. | open | `known_issue_a_name_that_was_never_taken_is_not_new` |
 | [X460](X460-a-full-new-disk-lost-the-list.md) | A full new disk and a restart forgot the disk that was left. | partly fixed; the fix in 14f66bbc had no tester, and was undone | `the_list_outlasts_a_failure_to_write_its_file` |
 | [X462](X462-status-blamed-restarts-beside-parked-voters.md) | `status` said that a majority had restarted, beside parked voters. | partly fixed; the fix in 009c38f8 had no tester, and was undone | `known_issue_a_cell_that_has_shrunk_is_not_said_to_have_restarted_beside_parked_voters` |

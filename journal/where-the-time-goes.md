@@ -1,0 +1,75 @@
+# Where the time goes at full size
+
+The question for separate machines: at Keyhold's whole load, with real disks and a real network, what does each phase wait for, and what gives way first as the load grows?
+These runs are of b2ed2c2a's changes on top of 35fd7953, so every volume has **one copy**.
+
+## The method
+
+Thirty virtual machines had 8 AMD EPYC cores each. Six ran one cell, as five voters and a spare. Each of the other 24 ran a 24th of `keyhold.toml`, which is 83 hosts and
+1,667 programs, and 16 of them also ran a gateway. That is the whole fleet of 40,000 programs and 400,000 writes a second, but **83 hosts share each real disk**.
+The network is a tunnel in user space, with round trips of about 2 ms.
+
+Each run had `--breakdown`, a warm-up of 3 s and 15 s of measured time. Every machine read its `/proc/stat`, `/proc/diskstats` and its processes' times twice a second.
+All 13 runs are on this page. None failed a write, broke a promise or left a volume unbootable.
+
+## The table
+
+A row gives the figure that half of the 24 machines were within, the one that 90% were within, and the last machine's. Where a row has two runs, a slash parts them.
+
+| Phase | The limit | Half | 90% | Last | Why the last was last |
+|---|---|---|---|---|---|
+| 40,000 first boots, real disks, s | 1.3 | 2.5 / 2.4 | 2.5 / 2.4 | 2.5 / 4.4 | In the second run, the starved machine |
+| A write's median, real disks, ms | 3.9 / 4.1 | 14 / 13 | 20 / 19 | 1,253 / 950 | The starved machine |
+| Its slowest 1%, ms | 6.3 / 7.9 | 38 / 39 | 62 / 50 | 4,096 / 2,114 | The starved machine |
+| A write's median, modelled disks, ms | 3.7 | 6.6 | 8.3 | 91 | The starved machine |
+| Its slowest 1%, ms | 5.7 | 9.3 | 13 | 371 | The starved machine |
+| Its slowest 1% while 1% of the modelled disks take 200 to 500 ms, ms | 5.6 | 13 | 541 | 651 | A fault: 98% of those waits were for the host's disk |
+| 13,333 boots beside the load, s, three runs | 0.44 | 0.83 to 0.85 | 0.84 to 0.86 | 0.84 to 1.07 | All waited for the cell's pace |
+| All 40,000 boot again on their real disks, and are checked, s | 1.3 | 3.2 / 3.2 | 3.5 / 3.4 | 9.8 / 8.6 | The starved machine |
+
+**The limits.** A write's is the run's own baseline: two syncs and two round trips, measured on the idle machines. A boot's is the cell's 18 handshake threads at 0.6 ms a handshake, which is 30,000 a second.
+
+**The starved machine** was the same one each time. Its hypervisor withheld 64 to 71% of its cores, and it also had 1.5 times the median machine's writes. It was well again in the later runs.
+
+## What the machines did, up to the 90%
+
+The share of each machine's cores, for the median machine. "Sending" is the tunnel's process and the kernel's interrupts. The sending that other processes do in the kernel counts as computing.
+
+| | Computing | Sending | Idle, with a disk request open | Idle otherwise | The disk was busy |
+|---|---|---|---|---|---|
+| Fleet, first boots | 26% | 13% | 0% | 61% | 0% |
+| Voters, first boots | 39% | 11% | 1% | 48% | 7% |
+| Fleet, writes on real disks | 46% | 17% | 23% | 10% | 98%, with 44,000 writes a second |
+| Fleet, writes on modelled disks | 25% | 11% | 0% | 64% | 3% |
+| Voters, writes | 22% | 11% | 8% | 58% | 32% |
+
+What a write waited for, in mean ms over the 22 quickest machines:
+
+| | All, real disks | Slowest 1%, real | All, modelled | Slowest 1%, modelled |
+|---|---|---|---|---|
+| The fleet's own thread | 0.2 | 0.3 | 0.1 | 0.2 |
+| The host's sync and the SDK | 2.1 | 4.9 | 0.4 | 0.7 |
+| An agent's hedge | 0.1 | 4.1 | 0.0 | 0.0 |
+| To the gateway and back | 4.5 | 16.1 | 1.3 | 2.3 |
+| To the coordinator and back | 5.0 | 13.3 | 2.1 | 3.5 |
+| In the coordinator | 0.2 | 0.2 | 0.2 | 0.5 |
+| To the voters and back | 1.7 | 1.8 | 1.7 | 2.1 |
+| The last needed sync | 1.1 | 1.1 | 1.1 | 1.2 |
+
+## Past the full load
+
+| Writes a second | Programs | The median machine's p50 and p99, ms | Voters' idle time |
+|---|---|---|---|
+| 400,000 | Modelled disks | 6.6, 9.3 | 57% |
+| 800,000 | Modelled disks | 8.0, 13 | 56% |
+| 1,600,000 | Bare sessions | 8.7, 15 | 53% |
+| 3,200,000 | Bare sessions | 31, 130 | 39% |
+
+At eight times the load, 87 of the slowest 1%'s 143 ms were between agents and gateways. A gateway has one thread, and each used 0.9 of a core. The cell's own three stages had tripled by then, to 16 ms.
+
+## What follows
+
+- **The tail is the hosts'.** In every run with a long tail, the cell's stages stayed at 3 ms. One slow disk or one starved host sets the fleet's p99. Copies answer the first. Nothing answers the second yet, since a host that is only slow still beats and so keeps its volumes.
+- **The median is within twice the limit on modelled disks**, and 3.3 times it on real ones. It mostly waits, for three round trips where the limit has two. The third is the gateway's.
+- **Real disks cost the links more than they cost the syncs.** The 64 syncing threads kept each machine's gateway and tunnel from their cores. A real host has one 83rd of that load, so give gateways machines of their own in the next run.
+- **Boots wait for the pace**, with half of every machine idle. [A quicker pace costs running programs too much](boot-storms.md#one-pace).
