@@ -34,9 +34,14 @@ impl CopiesWorld {
         }
     }
 
+    fn read<T>(&mut self, id: usize, body: impl FnOnce(&View) -> T) -> Result<(T, Ticket), Error> {
+        let seen = self.look(id, body)?;
+        Ok((seen, self.cores(id).instance.read(|_| ())?.1))
+    }
+
     fn read_a_key(&mut self, id: usize) {
         let key = self.rng.one_of(&KEYS);
-        let read = self.cores(id).instance.read(|view| view.get(key).map(tag));
+        let read = self.read(id, |view| view.get(key).map(tag));
         let value = read.as_ref().ok().and_then(|(value, _)| value.clone());
         let line = self.begin(id, Op::Read { key: key.into(), value });
         self.wait_for(id, line, read.map(|(_, ticket)| ticket));
@@ -104,10 +109,12 @@ impl CopiesWorld {
         {
             self.programs[id].has_booted = booted.is_ok();
             self.end(line, booted.map(|booted| booted.counter));
-            if let Ok((shown, _)) = self.cores(id).instance.read(content)
-                && let Op::Boot { content, .. } = &mut self.history[line].op
-            {
-                *content = Some(shown);
+            let shown = self.read(id, content).ok().map(|read| read.0);
+            match &mut self.history[line] {
+                Call { op: Op::Boot { content, .. }, .. } if shown.is_some() => *content = shown,
+                // A successor has replaced the segments already, so the state is lost to the history.
+                call @ Call { outcome: Outcome::Ok, .. } => call.outcome = Outcome::Unknown,
+                _ => {}
             }
             self.settle(id);
         }

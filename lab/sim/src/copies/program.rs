@@ -1,14 +1,16 @@
 //! One launch of a program: the driver of a real SDK instance, and of its disk over stores.
 
 use super::calls::OpenCall;
+use super::segments::OpenRead;
 use super::world::{CopiesEvent, CopiesWorld};
 use crate::keys;
 use crate::rng::ms;
 use crate::world::log;
+use std::collections::BTreeMap;
 use std::time::Duration;
-use tallyguard_sdk::copies::{BEAT_INTERVAL, CopiesCore, CopiesOutput};
+use tallyguard_sdk::copies::{BEAT_INTERVAL, BlockTicket, CopiesCore, CopiesOutput};
 use tallyguard_sdk::instance::{Instance, Launch, Output, Purpose};
-use tallyguard_sdk::{DiskOp, Error, FileKind, TICK};
+use tallyguard_sdk::{DiskOp, Ends, Error, FileKind, Lane, TICK};
 
 pub struct LaunchCores {
     pub instance: Instance,
@@ -28,6 +30,9 @@ pub struct CopiedProgram {
     pub booting: Option<usize>,
     pub has_booted: bool,
     pub calls: Vec<OpenCall>,
+    pub reads: BTreeMap<BlockTicket, OpenRead>,
+    /// It has sent part of a merge's segment.
+    pub is_merging: bool,
     pub writes: u64,
     pub acked_writes: u64,
     pub first_ack_at: Option<Duration>,
@@ -59,6 +64,8 @@ impl CopiesWorld {
             booting: None,
             has_booted: false,
             calls: Vec::new(),
+            reads: BTreeMap::new(),
+            is_merging: false,
             writes: 0,
             acked_writes: 0,
             first_ack_at: None,
@@ -120,6 +127,10 @@ impl CopiesWorld {
                 self.carry_out(id, output);
             } else if let Some(output) = copies.next_output() {
                 self.carry_out_for_copies(id, output);
+            } else if let Some(job) = instance.next_job() {
+                self.start_job(id, job);
+            } else if instance.take_room_request() {
+                instance.note_room(copies.room());
             } else {
                 return;
             }
@@ -134,6 +145,9 @@ impl CopiesWorld {
             Output::Disk(lane, op) => {
                 if matches!(op, DiskOp::Append { file, .. } if file.kind == FileKind::Checkpoint) {
                     self.reach("An owner wrote a checkpoint");
+                }
+                if let DiskOp::Append { ends, .. } = op && lane == Lane::Merge {
+                    self.programs[id].is_merging = ends == Ends::Nothing;
                 }
                 self.cores(id).copies.submit(lane, op);
             }
@@ -150,7 +164,8 @@ impl CopiesWorld {
                 log!(self, "program {id} hears {word:?}");
                 self.cores(id).instance.hear_stores(word);
             }
-            CopiesOutput::Block(..) | CopiesOutput::Refused(..) => {}
+            CopiesOutput::Block(ticket, result) => self.end_read(id, ticket, result),
+            CopiesOutput::Refused(..) => {}
         }
     }
 
@@ -164,6 +179,9 @@ impl CopiesWorld {
 
     pub fn kill(&mut self, id: usize) {
         log!(self, "program {id} ends");
+        if self.programs[id].is_merging {
+            self.reach("An owner ended in the middle of a merge");
+        }
         (self.programs[id].cores, self.programs[id].held) = (None, None);
         self.hang_up_all(id);
     }

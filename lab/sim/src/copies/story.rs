@@ -70,6 +70,7 @@ impl CopiesWorld {
         let host = self.any_host();
         let last = self.boot(host)?;
         self.write(last)?;
+        self.run_until("a block", PATIENCE, |world| world.programs[last].reads.is_empty())?;
         self.await_three_copies()?;
         self.await_deletions()?;
         self.check_history()

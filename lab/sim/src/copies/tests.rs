@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::time::Duration;
 use tallyguard_protocol::planted::Bug;
 use tallyguard_sdk::instance::Purpose;
-use tallyguard_sdk::{Code, FileKind};
+use tallyguard_sdk::{Code, FileKind, SpillLimits};
 
 const SEEDS: Range<u64> = 0..300;
 /// For a script, whose seeds only vary the delays and the group.
@@ -23,7 +23,7 @@ type Script = fn(&mut CopiesWorld) -> Checked;
 fn volumes_with_copies_keep_their_promises_and_mend() {
     let summary = sweep_copies(SEEDS);
     assert!(summary.failures.is_empty(), "{summary}");
-    assert_eq!(summary.hard_states.len(), 10, "{summary}");
+    assert_eq!(summary.hard_states.len(), 15, "{summary}");
 }
 
 #[test]
@@ -46,6 +46,7 @@ fn seeds_catch_each_bug_of_the_owners() {
         (Bug::OneReceiptIsEnough, "fewer than two zones"),
         (Bug::AnyReceiptCounts, "fewer than two zones"),
         (Bug::TakenCountsAsAReceipt, "fewer than two zones"),
+        (Bug::BlockIsNotHashed, "a wrong block"),
         (Bug::BootTakesAnyBytes, "for no good reason"),
         (Bug::SilentStoreLacksTheHead, "for no good reason"),
     ] {
@@ -68,7 +69,7 @@ fn seeds_catch_each_bug_of_the_stores() {
 /// A network and disks as in one region, and no faults but the script's.
 fn well(rng: &mut SeededRng) -> CopiesPlan {
     let mut plan = CopiesPlan::draw(rng);
-    plan.options.timeout = ms(10_000);
+    (plan.options.timeout, plan.options.spills) = (ms(10_000), SpillLimits::DEFAULT);
     CopiesPlan {
         hop: plan.hop.min(ms(2)),
         between_calls: plan.between_calls.min(ms(30)),

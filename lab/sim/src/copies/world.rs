@@ -15,7 +15,7 @@ use tallyguard_protocol::cell::CellRef;
 use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::ids::{CellId, PublicKey, Route};
 use tallyguard_protocol::testbed::Testbed;
-use tallyguard_sdk::Options;
+use tallyguard_sdk::{Options, SpillLimits};
 use tallyguard_store_core::testbed::{FleetDelays, StoreFleet};
 use tallyguard_store_core::{CoreSettings, StorePeriods};
 
@@ -48,6 +48,10 @@ impl CopiesPlan {
             options: Options {
                 timeout: ms(rng.one_of(&[1000, 10_000])),
                 checkpoint_after: rng.one_of(&[0, 600, 4000]),
+                spills: match rng.one_of(&[0, 0, 600, 2000]) {
+                    0 => SpillLimits::DEFAULT,
+                    table_bytes => SpillLimits::scaled_to(table_bytes),
+                },
                 ..Options::default()
             },
             hop: Duration::from_micros(rng.one_of(&[100, 500, 2000, 10_000])),

@@ -221,10 +221,8 @@ impl CopiesCore {
             return;
         }
         match (message, &mut self.role) {
-            (FromStore::Refused(why), role) => {
-                if matches!(role, LaunchRole::Owning(_))
-                    && matches!(why, LinkRefusal::NotOwner | LinkRefusal::Destroyed)
-                {
+            (FromStore::Refused(why), _) => {
+                if matches!(why, LinkRefusal::NotOwner | LinkRefusal::Destroyed) {
                     links.outputs.push_back(CopiesOutput::Word(StoresWord::AskTheMesh));
                 }
                 links.note_refusal(link, why);

@@ -105,7 +105,7 @@ pub(super) struct GroupMember {
     /// A home, or a spare that has said on its present link that it stands in.
     pub is_holder: bool,
     /// Why it ended the last link, until it takes the launch again.
-    refusal: Option<LinkRefusal>,
+    pub refusal: Option<LinkRefusal>,
     main: LinkSlot,
     bulk: Option<Box<LinkSlot>>,
 }

@@ -11,7 +11,7 @@ use crate::disk::DiskReply;
 use crate::{Error, Refusal, Stall};
 use bytes::Bytes;
 use std::collections::BTreeMap;
-use tallyguard_copies::{FromStore, Shortfall, ToStore};
+use tallyguard_copies::{FromStore, LinkRefusal, Shortfall, ToStore};
 use tallyguard_layout::{Listed, counter_of};
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::planted::Bug;
@@ -131,6 +131,10 @@ impl HeadSearch {
     /// ends `unavailable`: a store that is silent or mending may have it.
     pub fn failure(&self, links: &GroupLinks) -> Option<Error> {
         use Shortfall::{Behind, Damaged, Frozen, Nothing, Spare};
+        // Only the mesh's own word may end the boot as `destroyed`.
+        if links.span_two_zones(links.those(|it| it.refusal == Some(LinkRefusal::Destroyed))) {
+            return Some(Error::Unavailable(Stall::Contested));
+        }
         let without = self.those(|standing| {
             matches!(
                 standing,

@@ -186,6 +186,12 @@ impl Claimant {
         }
     }
 
+    pub(super) fn look_if_dormant(&mut self) {
+        if self.is_dormant() {
+            self.ask(Command::Head);
+        }
+    }
+
     /// The owner is back. A claim or a fence that has been sent may still land.
     pub(super) fn withdraw_promotion(&mut self) {
         self.standby.iter_mut().for_each(StandbyRole::withdraw);

@@ -15,7 +15,7 @@ pub enum StoresWord {
     Occupied,
     /// The files of a listing are still arriving, so its time does not count against the boot.
     Fetching,
-    /// This owner may have been replaced, or the mesh may have begun to answer again.
+    /// The volume may have a new owner or be destroyed, or the mesh may have begun to answer again.
     AskTheMesh,
 }
 
@@ -26,6 +26,7 @@ impl Instance {
             (StoresWord::Vacant { epoch }, Some(claimant)) => claimant.promote(epoch),
             (StoresWord::Occupied, Some(claimant)) => claimant.withdraw_promotion(),
             (StoresWord::Fetching, Some(claimant)) => claimant.note_progress(),
+            (StoresWord::AskTheMesh, Some(claimant)) => claimant.look_if_dormant(),
             (StoresWord::AskTheMesh, None) => {
                 bare.ask_who_owns();
                 bare.channel.resend_now();
