@@ -34,6 +34,16 @@ impl Clear {
         (fixed.to_le_bytes(), inventory)
     }
 
+    /// The clear part of the record that `block` starts with. It hashes and checks nothing.
+    ///
+    /// # Errors
+    /// If that is no record.
+    pub fn of_record(block: &[u8]) -> Result<Self, Damage> {
+        let rest = block.get(crate::block::FRAMING_LEN..).ok_or(Damage::CutShort)?;
+        let length = Self::length_in(rest.first_chunk().ok_or(Damage::CutShort)?)?;
+        Self::decode(rest.get(..length).ok_or(Damage::CutShort)?)
+    }
+
     /// The length of the whole clear part that starts so.
     pub(crate) fn length_in(fixed: &[u8; Self::FIXED_LEN]) -> Result<usize, Damage> {
         match (u128::from_le_bytes(*fixed) >> 96) as usize {

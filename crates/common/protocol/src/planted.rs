@@ -35,6 +35,7 @@ pub enum Bug {
     AnyReceiptCounts,
     TakenCountsAsAReceipt,
     ReceiptOutlivesItsLink,
+    FiledFileIsLetGo,
     BootNeedsOneReceipt,
     BootTakesAnyBytes,
     SilentStoreLacksTheHead,

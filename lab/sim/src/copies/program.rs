@@ -31,6 +31,8 @@ pub struct CopiedProgram {
     pub has_booted: bool,
     pub calls: Vec<OpenCall>,
     pub reads: BTreeMap<BlockTicket, OpenRead>,
+    /// A record of its awaits receipts.
+    pub is_logging: bool,
     /// It has sent part of a merge's segment.
     pub is_merging: bool,
     pub writes: u64,
@@ -65,6 +67,7 @@ impl CopiesWorld {
             has_booted: false,
             calls: Vec::new(),
             reads: BTreeMap::new(),
+            is_logging: false,
             is_merging: false,
             writes: 0,
             acked_writes: 0,
@@ -146,8 +149,12 @@ impl CopiesWorld {
                 if matches!(op, DiskOp::Append { file, .. } if file.kind == FileKind::Checkpoint) {
                     self.reach("An owner wrote a checkpoint");
                 }
-                if let DiskOp::Append { ends, .. } = op && lane == Lane::Merge {
-                    self.programs[id].is_merging = ends == Ends::Nothing;
+                match (&op, lane) {
+                    (DiskOp::Append { .. }, Lane::Main) => self.programs[id].is_logging = true,
+                    (DiskOp::Append { ends, .. }, Lane::Merge) => {
+                        self.programs[id].is_merging = *ends == Ends::Nothing;
+                    }
+                    _ => {}
                 }
                 self.cores(id).copies.submit(lane, op);
             }
@@ -159,7 +166,10 @@ impl CopiesWorld {
             CopiesOutput::Dial(link, machine) => self.dial(id, link, self.host_of(machine)),
             CopiesOutput::Send(link, message) => self.send_to_store(id, link, message),
             CopiesOutput::HangUp(link) => self.hang_up(id, link),
-            CopiesOutput::Done(lane, result) => self.cores(id).instance.disk_done(lane, result),
+            CopiesOutput::Done(lane, result) => {
+                self.programs[id].is_logging &= lane != Lane::Main;
+                self.cores(id).instance.disk_done(lane, result);
+            }
             CopiesOutput::Word(word) => {
                 log!(self, "program {id} hears {word:?}");
                 self.cores(id).instance.hear_stores(word);

@@ -42,9 +42,16 @@ fn has_hash(bytes: &[u8], hash: Hash) -> bool {
 }
 
 impl BlockSource for EveryShelf<'_> {
-    fn read_block(&self, file: FileName, offset: u32, length: u32, hash: Hash) -> io::Result<Vec<u8>> {
+    fn read_block(
+        &self,
+        file: FileName,
+        offset: u32,
+        length: u32,
+        hash: Hash,
+    ) -> io::Result<Vec<u8>> {
         self.sought.lock().unwrap().push(SoughtBlock { file, offset, length, hash });
-        let read = VolumeOp::Read { file, offset: offset.into(), length: length as usize, is_cold: false };
+        let read =
+            VolumeOp::Read { file, offset: offset.into(), length: length as usize, is_cold: false };
         let read = ShelfOp::On(self.volume, read);
         let sound = self.shelves.iter().find_map(|shelf| match shelf.run(&read) {
             Ok(ShelfReply::Bytes(bytes)) if has_hash(&bytes, hash) => Some(bytes.to_vec()),
@@ -90,7 +97,8 @@ impl CopiesWorld {
 
     fn hedge(&mut self, id: usize, ticket: BlockTicket, patience: Duration) {
         self.after(patience, move |world| {
-            if world.programs[id].cores.is_some() && world.programs[id].reads.contains_key(&ticket) {
+            if world.programs[id].cores.is_some() && world.programs[id].reads.contains_key(&ticket)
+            {
                 world.drive(id, move |it| it.copies.hedge(ticket));
                 world.hedge(id, ticket, LONGEST_HEDGE.min(2 * patience));
             }

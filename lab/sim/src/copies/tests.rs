@@ -268,16 +268,48 @@ fn a_receipt_from_a_disk_that_was_since_wiped_does_not_count() {
 }
 
 #[test]
+fn an_owner_goes_on_though_each_zone_in_turn_loses_a_file_that_no_head_lists_yet() {
+    holds_only_without(Bug::FiledFileIsLetGo, "in vain for the ack", |world| {
+        (world.plan.options.spills, world.plan.widest_value) = (SpillLimits::scaled_to(600), 700);
+        let owner = world.write_alone(0)?;
+        let segments = |world: &CopiesWorld| {
+            let files = world.stores.shelf(world.homes()[0]).files(world.volume.id());
+            files.into_iter().filter(|file| file.is_segment()).max()
+        };
+        world.run_for(ms(1000))?;
+        let before = segments(world);
+        // The receipts for a record on its way would not outlast the loss of every zone.
+        while segments(world) == before || world.programs[owner].is_logging {
+            if world.programs[owner].calls.is_empty() {
+                world.write_a_key(owner);
+            }
+            world.run_for(world.plan.hop / 4)?;
+        }
+        // It hears that the segment is filed, and seals the record that lists it, only after the losses.
+        world.pause(owner, world.now + ms(10_000));
+        world.run_for(ms(500))?;
+        for home in world.homes() {
+            world.stop_store(home, world.now);
+            world.stores.shelf(home).wipe();
+            world.await_three_copies()?;
+        }
+        world.run_for(ms(10_000))?;
+        world.write(owner).map_err(|why| format!("in vain for the ack: {why}"))
+    });
+}
+
+#[test]
 fn a_home_and_its_spare_are_one_zone() {
     holds_only_without(Bug::AnyTwoStoresWillDo, "fewer than two zones", |world| {
         let [first, second, third] = world.homes();
         let owner = world.write_alone(first)?;
         world.stop_store(first, world.now + ms(40_000));
         world.write(owner)?;
-        world.run_for(ms(45_000))?;
+        // A spare gives up its copy once all three homes have the head.
+        world.run_for(ms(39_000))?;
         [second, third]
             .into_iter()
-            .for_each(|it| world.stores.stall_disk(it, world.now + ms(1000)));
+            .for_each(|it| world.stores.stall_disk(it, world.now + ms(5000)));
         world.write(owner)
     });
 }

@@ -1,8 +1,9 @@
 //! A volume with copies passes from one host to another. The simulator has the times, and the takeovers that must not start.
 
 use super::{await_copies, kv_on, on_host, with_hosts};
-use crate::support::{Load, Mesh, Process, Program, Signal, freeze, signal};
+use crate::support::{Load, Mesh, Process, Program, Signal, freeze, run, signal};
 use serde_json::json;
+use std::collections::BTreeSet;
 
 fn standby_on(mesh: &Mesh, host: usize) -> Process {
     let mut standby = Process::spawn(on_host(mesh, "kv", "ledger", host).arg("--standby"));
@@ -52,6 +53,52 @@ fn a_boot_on_another_host_takes_over_from_a_busy_owner_with_every_acked_write() 
         assert_eq!(written.failure.as_ref().unwrap()["error"], "fenced");
         written.survives_in(successor);
     }
+}
+
+#[test]
+fn a_standby_ends_once_its_volume_is_retired() {
+    let mesh = with_hosts(3);
+    let mut owner = kv_on(&mesh, "ledger", 0);
+    owner.put("key", "value");
+    let standby = standby_on(&mesh, 1);
+    run(&mut mesh.command(&["order", "retire", "--volume=ledger", "--yes"])).ok();
+    signal(owner.pid(), Signal::KILL);
+    Program::of(standby).refused("destroyed", 5);
+}
+
+/// Over 32 MiB, so the volume spills. Each round overwrites every key, so that it also merges.
+#[test]
+fn a_large_volume_outlives_the_host_that_was_merging_it() {
+    const KEYS: usize = 40;
+    let mesh = with_hosts(3);
+    let value = |write: usize| format!("{write:08}").repeat(125_000);
+    let store = mesh.local.hosts()[1].data_dir.clone();
+    let segments = || {
+        let volumes = store.read_dir().unwrap().filter_map(|it| it.unwrap().path().read_dir().ok());
+        let names = volumes.flatten().map(|it| it.unwrap().file_name().into_string().unwrap());
+        Vec::from_iter(names.filter(|name| name.ends_with(".segment")))
+    };
+    let (mut owner, mut seen, mut writes) = (kv_on(&mesh, "ledger", 0), BTreeSet::new(), 0);
+    // Only a merge removes a segment, and its first steps do so long before its last.
+    let mut has_lost_one = || {
+        let present = segments();
+        seen.extend(present.iter().cloned());
+        seen.len() > present.len()
+    };
+    while !has_lost_one() {
+        owner.put(&(writes % KEYS).to_string(), &value(writes));
+        writes += 1;
+    }
+    signal(owner.pid(), Signal::KILL);
+    super::destroy_host(&mesh, 0);
+
+    let mut successor = kv_on(&mesh, "ledger", 2);
+    mesh.local.hosts()[0].start().unwrap();
+    for write in writes.saturating_sub(KEYS)..writes {
+        assert!(successor.get(&(write % KEYS).to_string()) == Some(value(write)), "write {write}");
+    }
+    successor.put("key", "the successor's");
+    await_copies(&mesh, "ledger", 3);
 }
 
 /// Its checkpoints are too large for the records' link, and the third store's link is dropped for its backlog.

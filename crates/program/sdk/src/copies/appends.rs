@@ -8,6 +8,8 @@
 //! | Nothing | Two zones have taken it |
 //!
 //! A store's word counts only while the link that it came on lasts, since the store may then have lost its disk.
+//! And a finished file is kept until a record that lists it has its receipts. No store mends an unlisted file,
+//! so two zones could lose it one after the other, and no record would ever get a receipt again.
 
 use super::links::{CopiesOutput, GroupLinks, LinkUse, StoreLinkId, StoreSet};
 use super::send_queue::weight_of;
@@ -16,6 +18,8 @@ use crate::instance::StoresWord;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use tallyguard_copies::{Completes, FilePiece, FromStore, MAX_PIECE};
+use tallyguard_layout::block::HEADER_LEN;
+use tallyguard_layout::{Clear, Inventory};
 use tallyguard_protocol::planted::{Bug, Size};
 
 const PIECE: Size = Size { usual: MAX_PIECE, shrunk: 500 };
@@ -26,7 +30,7 @@ const PATIENCE_TICKS: u8 = 4;
 
 #[derive(Default)]
 pub(super) struct AppendQuorums {
-    /// The pieces of each record or file that lacks two zones. A new link is sent them all.
+    /// The pieces of the record that lacks two zones, and of each file that no such state lists yet. A new link is sent them all.
     unsettled: Vec<(LinkUse, FilePiece)>,
     awaited: SmallVec<[AwaitedAppend; 1]>,
     /// No file waits for these.
@@ -42,6 +46,8 @@ struct AwaitedAppend {
     file: FileName,
     end: u64,
     ends: Ends,
+    /// If it is a record that has one.
+    inventory: Option<Box<Inventory>>,
     reply: DiskReply,
     confirmed: StoreSet,
     ticks_without: u8,
@@ -65,6 +71,10 @@ impl AppendQuorums {
             (FileKind::Log, ..) | (FileKind::Checkpoint, 0, Ends::File(_)) => LinkUse::Main,
             _ => LinkUse::Bulk,
         };
+        let record = matches!(ends, Ends::State(_)).then(|| {
+            let block = &bytes[if offset == 0 { HEADER_LEN } else { 0 }..];
+            Clear::of_record(block).expect("the instance has just sealed it")
+        });
         let (end, confirmed) = (offset + bytes.len() as u64, StoreSet::default());
         self.awaited.push(AwaitedAppend {
             lane,
@@ -72,6 +82,7 @@ impl AppendQuorums {
             file,
             end,
             ends,
+            inventory: record.and_then(|clear| clear.inventory).map(Box::new),
             reply,
             confirmed,
             ticks_without: 0,
@@ -104,7 +115,7 @@ impl AppendQuorums {
         }
     }
 
-    /// Sends a holder, which has had none of it on this link, all that lacks two zones.
+    /// Sends all that is kept to a holder that has had none of it on this link.
     pub fn resend(&self, store: u8, purpose: LinkUse, links: &mut GroupLinks) {
         for (_, piece) in self.unsettled.iter().filter(|it| it.0 == purpose) {
             match links.link(store, purpose) {
@@ -152,7 +163,7 @@ impl AppendQuorums {
         }
     }
 
-    /// Lets go of files that were given up before their ends.
+    /// Lets go of files that were given up before a record listed them.
     pub fn forget(&mut self, files: &[FileName], links: &mut GroupLinks) {
         for &file in files {
             let unsettled = self.unsettled.len();
@@ -170,8 +181,19 @@ impl AppendQuorums {
         let before = self.awaited.len();
         while let Some(at) = self.awaited.iter().position(|it| self.is_settled(it, links)) {
             let append = self.awaited.remove(at);
-            if append.ends != Ends::Nothing {
-                self.unsettled.retain(|it| it.1.file != append.file);
+            let is_listed =
+                |file| append.inventory.as_ref().is_some_and(|it| it.get(file).is_some());
+            let is_over = match append.ends {
+                Ends::Nothing => false,
+                Ends::File(_) => Bug::FiledFileIsLetGo.is_planted(),
+                Ends::State(_) => true,
+            };
+            if is_over {
+                self.unsettled.retain(|it| it.1.file != append.file && !is_listed(it.1.file));
+            }
+            // A small checkpoint's record can be first, and its receipts say more.
+            for checkpoint in self.awaited.iter_mut().filter(|it| is_listed(it.file)) {
+                checkpoint.confirmed = append.confirmed;
             }
             if append.ends_a_large_file() {
                 let holders = links.those(|member| member.is_holder);
