@@ -94,6 +94,10 @@ impl HeadSearch {
             self.fetch(files, links);
         }
         let vouchers = self.those(|standing| !matches!(standing, StoreStanding::Lacks(_)));
+        // A spare may have copied a head that its zone's home knows to be behind.
+        let frozen = self.lacking(Shortfall::Frozen);
+        let is_frozen = |zone| frozen.iter().any(|store| links.member(store).zone == zone);
+        let vouchers = vouchers.without(links.those(|member| is_frozen(member.zone)));
         let is_vouched_for = links.span_two_zones(vouchers)
             || Bug::BootNeedsOneReceipt.is_planted() && !vouchers.is_empty();
         if let Some(needs) = files.whole().filter(|_| is_vouched_for) {
