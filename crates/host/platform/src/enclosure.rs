@@ -96,7 +96,8 @@ impl Enclosure {
         drop(command);
 
         let user = FIRST_USER + enclosure.0.id();
-        for folder in ["", "dev"].iter().chain(&SCRATCH_FOLDERS) {
+        // The first process could put a link in a folder that it owns, so each comes after its contents.
+        for folder in SCRATCH_FOLDERS.iter().chain(&["dev", ""]) {
             std::os::unix::fs::chown(Path::new(WORKSHOP).join(folder), Some(user), Some(user))?;
         }
         channel::send(&outside, &Unpack, &[pack.as_fd()])?;
