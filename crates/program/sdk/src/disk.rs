@@ -170,6 +170,15 @@ pub enum News {
     /// A volume with segments wants this many bytes kept for deletions and merges. They count as
     /// [room](crate::Disk::room), which it asks for next. With 0 it is about to be destroyed.
     Reserve(u64),
+    /// A volume with segments has begun to slow its writes for lack of room.
+    NearlyFull {
+        /// The bytes of its segments.
+        stored: u64,
+        /// What the disk would take beside the reserve.
+        spare: u64,
+    },
+    /// Deletions have freed much memory, and the checkpoint that follows from them has ended.
+    HasShrunk,
     /// This segment is damaged or missing, and the mesh has since said that no successor removed it.
     SegmentIsDamaged(FileName),
     /// A sound file has taken the place of this damaged segment.

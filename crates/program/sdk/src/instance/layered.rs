@@ -68,7 +68,12 @@ impl Instance {
         }
     }
 
-    pub(super) fn news_of_segments(&mut self) -> Option<News> {
+    pub(super) fn news_of_storage(&mut self) -> Option<News> {
+        if let Storage::Owning(owner) = &mut self.storage
+            && std::mem::take(&mut owner.log.has_shrunk)
+        {
+            return Some(News::HasShrunk);
+        }
         let (layers, _, bare) = self.layers()?;
         layers.next_news(&bare.ownership)
     }

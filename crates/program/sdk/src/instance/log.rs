@@ -31,6 +31,9 @@ use tallyguard_protocol::record::{Record, WINDOW};
 /// Each launch that deletes before a checkpoint adds a log, and a boot needs a descriptor for each.
 const MOST_FILES_OF_DELETIONS: usize = 256;
 
+/// It takes some milliseconds to give memory back.
+const LEAST_FREED_BYTES: usize = 8 << 20;
+
 /// What a lane's outstanding operation is for.
 enum Task {
     /// The first record of this log.
@@ -75,6 +78,9 @@ pub(super) struct Log {
     /// From the first spill on. It then sets the pace, and the budget only counts.
     pub layers: Option<Box<LayerFiles>>,
     bytes_before_last_write: usize,
+    /// The most that the table has had since the disk was last told that it has shrunk, and whether to tell it.
+    most_bytes: usize,
+    pub has_shrunk: bool,
     /// From the snapshot until the files that it replaces are let go.
     checkpointing: bool,
     /// Deletions went before one, or the state came from one that may be only in the host's cache.
@@ -140,6 +146,8 @@ impl Log {
             trims: loaded.trims().collect(),
             budget,
             bytes_before_last_write: 0,
+            most_bytes: 0,
+            has_shrunk: false,
             checkpointing: false,
             owes_checkpoint: doubtful.is_some(),
             checkpoint: None,
@@ -230,6 +238,7 @@ impl Log {
         if length > 0 || !self.checkpointing {
             self.bytes_before_last_write = store.encoded_bytes();
         }
+        self.most_bytes = self.most_bytes.max(store.encoded_bytes());
         let is_due = self.owes_checkpoint || !self.checkpointing && self.snapshot_is_due(store);
         // With segments, `admit` has kept their room, and most writes need not pay to be looked at.
         let is_judged = self.layers.is_none() || is_due;
@@ -512,6 +521,11 @@ impl Log {
         }
         let done = self.checkpoint.take_if(|it| it.is_acked(acked))?;
         self.checkpointing = false;
+        let live = store.encoded_bytes();
+        // After a spill, the next table uses the memory.
+        if self.layers.is_none() && self.most_bytes > live + LEAST_FREED_BYTES.max(live / 4) {
+            (self.most_bytes, self.has_shrunk) = (live, true);
+        }
         let logged = self.writer.as_deref().map_or(0, RecordWriter::flushed_bytes);
         let room = if self.layers.is_some() { usize::MAX } else { self.budget.room_left(store) };
         self.budget.logged_beside_checkpoint = logged;
@@ -592,7 +606,11 @@ impl Log {
     /// Drops all work on the damaged files, and finds those that no head can need. The disk must be idle,
     /// and every advance acked.
     pub fn give_up_files(&mut self, acked: u64, store: &mut Store, out: &mut Outputs) {
-        self.layers.iter_mut().for_each(|layers| layers.give_up(Lane::Background, store, None));
+        if let Some(layers) = &mut self.layers {
+            layers.give_up(Lane::Background, store, None);
+            // Whatever damaged the logs may have reached segments too.
+            layers.check(store);
+        }
         let unfinished = self.checkpoint.take().filter(|it| !it.is_acked(acked)).map(|it| it.file);
         let in_vain = [unfinished, self.unannounced.take()];
         self.dead.extend(self.files.extract_if(.., |file| in_vain.contains(&Some(*file))));

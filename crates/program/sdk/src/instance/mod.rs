@@ -197,7 +197,7 @@ impl Instance {
     pub fn next_news(&mut self) -> Option<News> {
         let writes_wait =
             matches!(&self.storage, Storage::Owning(it) if it.log.holds_back_writes());
-        self.told.next(&mut self.bare, writes_wait).or_else(|| self.news_of_segments())
+        self.told.next(&mut self.bare, writes_wait).or_else(|| self.news_of_storage())
     }
 
     /// How the boot ended, once it has.

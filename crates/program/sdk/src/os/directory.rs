@@ -2,6 +2,7 @@
 
 use super::damage_report::DamageReport;
 use super::former::FormerFiles;
+use super::growing::Growing;
 use super::held::HeldFiles;
 use super::inherited::{CHANGED, InheritedFiles, STORE, about};
 use super::needed::{NeededFiles, Rereading, check_whole};
@@ -9,19 +10,14 @@ use super::notice::LockNotice;
 use super::reserve::ReserveFile;
 use super::segment_files::SegmentFiles;
 use crate::disk::{KEPT_FOR_DELETIONS, ROOM_PATIENCE, is_full, is_shortage, lacks_a_descriptor};
-use crate::fingerprint::Fingerprinter;
 use crate::{BootFiles, DiskOp, DiskReply, DiskResult, FileKind, FileName, News};
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
-use std::os::unix::fs::FileExt;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 use tallyguard_enclave::Dir;
 
-/// A log is filled with zeros this far ahead, more as it grows. A sync then has no size or
-/// extent to record, and takes half as long.
-const LEAST_AHEAD: u64 = 48 << 10;
-const MOST_AHEAD: u64 = 1 << 20;
 /// A busy owner has a few checkpoints and logs at a time, and earlier launches may have left some logs.
 const MOST_HELD: usize = 32;
 const ROOM_INTERVAL: Duration = Duration::from_millis(5);
@@ -41,19 +37,9 @@ pub struct Directory {
     inherited: Mutex<Option<InheritedFiles>>,
     last_removal: Mutex<Option<Instant>>,
     report: Mutex<DamageReport>,
+    has_shrunk: AtomicBool,
     /// Most volumes never need it.
     segments: OnceLock<Box<SegmentFiles>>,
-}
-
-/// A file that this instance created. It appends to no other.
-struct Growing {
-    name: FileName,
-    file: Arc<File>,
-    /// With the zeros.
-    length: u64,
-    content: Box<Fingerprinter>,
-    /// Under a log's name. It shows a boot that this directory is no copy.
-    _presence: Option<LockNotice>,
 }
 
 impl Directory {
@@ -71,6 +57,7 @@ impl Directory {
             inherited,
             last_removal,
             report,
+            has_shrunk: AtomicBool::new(false),
             segments,
         }
     }
@@ -139,7 +126,9 @@ impl Directory {
 
     /// For [`crate::Disk::note`].
     pub fn note(&self, news: News) {
-        if matches!(news, News::Reserve(_)) || self.segments.get().is_some() {
+        if news == News::HasShrunk {
+            self.has_shrunk.store(true, Ordering::Relaxed);
+        } else if matches!(news, News::Reserve(_)) || self.segments.get().is_some() {
             self.segments().note(news);
         }
     }
@@ -217,6 +206,9 @@ impl Directory {
         let is_pinned = files.iter().any(|&file| self.is_anothers_open_log(file));
         files.iter().try_for_each(|&file| self.remove(file, is_pinned).map_err(about(file)))?;
         self.former().forget(&files);
+        if self.has_shrunk.swap(false, Ordering::Relaxed) {
+            super::heap::release_free_pages();
+        }
         if let Some(directory) = directory {
             self.former().remove_leftovers(&self.dir)?;
             directory.sync()?;
@@ -319,14 +311,7 @@ impl Directory {
         let mut slot = self.slot(name.kind);
         let directory = (offset == 0).then(|| self.dir.prepare_sync()).transpose()?;
         if offset == 0 {
-            let (file, is_log) = (self.create(name)?, name.kind == FileKind::Log);
-            *slot = Some(Growing {
-                name,
-                file: file.into(),
-                length: 0,
-                content: Box::default(),
-                _presence: is_log.then(|| LockNotice::post(&self.dir, &name.to_string(), 0)),
-            });
+            *slot = Some(Growing::new(&self.dir, name, self.create(name)?));
         }
         let growing = slot.as_mut().filter(|open| open.name == name).ok_or(ErrorKind::NotFound)?;
         let synced = self.write(growing, offset, bytes).and_then(|()| growing.file.sync_data());
@@ -354,8 +339,15 @@ impl Directory {
         let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
         let kept = KEPT_FOR_DELETIONS.min(bytes(disk.f_blocks) / 8) / part;
         let missing = (end + kept).saturating_sub(log.length.max(end));
-        // That figure leaves out root's blocks and what XFS has set aside, so only a write can tell.
         let mut has_room = bytes(disk.f_bavail) >= missing;
+        // That figure leaves out quotas. The log takes the room, unless it would double a tiny volume.
+        if has_room && !log.holds(end + kept) && self.needed().bytes() >= KEPT_FOR_DELETIONS {
+            self.change(log.name, || {
+                has_room = log.hold(end, kept);
+                Ok(())
+            })?;
+        }
+        // It also leaves out root's blocks and what XFS has set aside, so only a write can tell.
         if !has_room {
             self.change(log.name, || log.pad(end, kept).map(|fits| has_room = fits))?;
         }
@@ -466,33 +458,12 @@ fn passing_read_of(name: &str) -> String {
     format!("reading {name}")
 }
 
-impl Growing {
-    fn write(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(bytes, offset)?;
-        let end = offset + bytes.len() as u64;
-        // Zeros ahead of large appends would double what is written, and spare few of their syncs.
-        let is_small = (bytes.len() as u64) < MOST_AHEAD / 4;
-        if self.name.kind == FileKind::Log && end > self.length && is_small {
-            // The zeros only save time, so a disk with no room for them goes without.
-            self.pad(end, end.clamp(LEAST_AHEAD, MOST_AHEAD))?;
-        }
-        Ok(())
-    }
-
-    /// Has this many zeros follow the data's `end`, or else none. Returns whether they fitted.
-    fn pad(&mut self, end: u64, zeros: u64) -> io::Result<bool> {
-        let start = self.length.max(end);
-        let fits = self.file.write_all_at(&vec![0; (end + zeros - start) as usize], start).is_ok();
-        self.length = if fits { end + zeros } else { self.file.set_len(end).map(|()| end)? };
-        Ok(fits)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::os::inherited::AFTER_SYNC;
     use crate::{Ends, Fingerprint};
+    use std::os::unix::fs::FileExt;
     use std::path::Path;
 
     /// Its room matters on any disk.

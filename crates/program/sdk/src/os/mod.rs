@@ -4,6 +4,9 @@ mod damage_report;
 mod dir_disk;
 mod directory;
 mod former;
+mod growing;
+#[allow(unsafe_code)]
+mod heap;
 mod held;
 mod host_log;
 mod inherited;

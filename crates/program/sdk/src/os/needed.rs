@@ -103,6 +103,10 @@ impl NeededFiles {
         self.files.iter_mut().find(|needed| needed.name == name)
     }
 
+    pub fn bytes(&self) -> u64 {
+        self.files.iter().flat_map(|it| &it.held).map(|it| it.synced.content().length()).sum()
+    }
+
     pub fn id_of(&self, name: FileName) -> Option<FileId> {
         self.files.iter().find(|needed| needed.name == name)?.held.as_ref().map(|it| it.id)
     }

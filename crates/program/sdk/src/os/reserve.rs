@@ -13,8 +13,8 @@ use std::sync::{Mutex, MutexGuard};
 use tallyguard_enclave::Dir;
 
 const NAME: &str = "reserve";
-/// It grows and shrinks by this share of its size.
-const STEPS: u64 = 32;
+/// It grows and shrinks by about this share of its size.
+const STEPS: u64 = 48;
 const LEAST_STEP: u64 = 64 << 10;
 
 #[derive(Default)]
@@ -75,8 +75,9 @@ impl ReserveFile {
     }
 }
 
+/// Btrfs frees no part of an extent, and needs room to cut a block. So every size is a multiple of a power of two.
 fn step_for(size: u64) -> u64 {
-    (size / STEPS).max(LEAST_STEP)
+    (size / STEPS).next_power_of_two().max(LEAST_STEP)
 }
 
 /// Returns how much it then holds.
@@ -88,18 +89,21 @@ fn resize(dir: &Dir, wanted: u64) -> io::Result<u64> {
         Err(error) if error.kind() == ErrorKind::NotFound => dir.create(NAME),
         opened => opened,
     }?;
-    let found = file.metadata()?;
+    let (found, step) = (file.metadata()?, step_for(wanted));
     // A copy of it may be a hole.
-    let mut held = if found.blocks() * 512 < found.len() { 0 } else { found.len() };
-    if held > wanted + step_for(wanted) {
-        return file.set_len(wanted).map(|()| wanted);
+    let before = if found.blocks() * 512 < found.len() { 0 } else { found.len() };
+    if before >= wanted + 2 * step {
+        return cut(&file, wanted.next_multiple_of(step));
     }
+    let mut held = before;
     while held < wanted {
-        let step = step_for(wanted).min(wanted - held);
-        match fallocate(&file, FallocateFlags::empty(), held, step).map_err(io::Error::from) {
-            Ok(()) => held += step,
-            // A sync needs a little room too.
-            Err(error) if is_full(&error) => return cut(&file, held, LEAST_STEP),
+        let more = step - held % step;
+        match fallocate(&file, FallocateFlags::empty(), held, more).map_err(io::Error::from) {
+            Ok(()) => held += more,
+            // It leaves a step, since a sync needs a little room too.
+            Err(error) if is_full(&error) => {
+                return cut(&file, held.saturating_sub(step).max(before));
+            }
             Err(error) => return Err(error),
         }
     }
@@ -110,10 +114,14 @@ fn resize(dir: &Dir, wanted: u64) -> io::Result<u64> {
 fn shrink(dir: &Dir) -> io::Result<bool> {
     let file = dir.open_to_rewrite(NAME)?;
     let held = file.metadata()?.len();
-    cut(&file, held, step_for(held)).map(|left| left < held)
+    let step = step_for(held);
+    match cut(&file, held.saturating_sub(step) / step * step) {
+        // On a disk that is too full to record a new length, a file can still be removed.
+        Err(error) if is_full(&error) => dir.remove(NAME).map(|()| true),
+        left => Ok(left? < held),
+    }
 }
 
-fn cut(file: &File, held: u64, bytes: u64) -> io::Result<u64> {
-    let left = held.saturating_sub(bytes);
-    file.set_len(left).map(|()| left)
+fn cut(file: &File, length: u64) -> io::Result<u64> {
+    file.set_len(length).map(|()| length)
 }

@@ -83,6 +83,12 @@ impl SegmentFiles {
                 self.open.distrust(file, false);
                 tell_host(format_args!("the volume's file {file} is sound again"));
             }
+            News::NearlyFull { stored, spare } => tell_host(format_args!(
+                "warning: the volume's disk is nearly full: its segments take {} MiB, and it has \
+                 room for {} MiB more. Writes are slowed, and then refused. Deletions still work",
+                stored >> 20,
+                spare >> 20
+            )),
             News::Scrubbed => tell_host("the scrub has read every segment that the boot did not"),
             _ => {}
         }

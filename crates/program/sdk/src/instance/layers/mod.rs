@@ -139,7 +139,7 @@ impl LayerFiles {
             return Some(News::Reserve(reserve));
         }
         self.scrub.note_confirmed(ownership.watermarks.confirmed);
-        self.scrub.news.pop_front()
+        self.scrub.news.pop_front().or_else(|| self.room.warning())
     }
 }
 
@@ -183,7 +183,7 @@ impl LayerFiles {
         self.wants_to_begin = !self.may_merge;
         let will_spill = store.frozen_tables() > 0 || self.spill_frees_room(store, backlog);
         let has_work = store.runs().has_merge_work() || !self.has_compacted;
-        let will_merge = has_work && !self.is_resting || !self.is_idle();
+        let will_merge = has_work || !self.is_idle();
         if self.wants_to_begin || will_merge || will_spill {
             return Err(Error::Unavailable(Stall::MakingRoom));
         }

@@ -4,6 +4,7 @@
 //! That is the *reserve*. Writes that would take any of it are refused, unless they are deletions.
 
 use crate::SpillLimits;
+use crate::disk::News;
 use crate::segment::Runs;
 
 /// A table takes at most this share of a small disk, or the reserve would take it all.
@@ -22,6 +23,7 @@ pub(super) struct DiskRoom {
     /// What has been written since the disk was last asked.
     unasked: u64,
     is_stale: bool,
+    has_warned: bool,
     /// These three are of the runs. They take too long to find for each write.
     pub stored: u64,
     bytes_an_entry: u64,
@@ -37,6 +39,7 @@ impl DiskRoom {
             free: u64::MAX,
             unasked: 0,
             is_stale: true,
+            has_warned: false,
             stored: 0,
             bytes_an_entry: 0,
             for_merges: 0,
@@ -99,8 +102,19 @@ impl DiskRoom {
 
     /// From 0 while the disk is roomy, to 1 when nothing is spare. Above 0, everything is merged.
     pub fn tightness(&self, owed: usize) -> f64 {
-        let roomy = self.reserve() + self.stored / 16;
-        (1.0 - self.spare(owed) as f64 / roomy as f64).max(0.0)
+        (1.0 - self.spare(owed) as f64 / self.roomy() as f64).max(0.0)
+    }
+
+    fn roomy(&self) -> u64 {
+        self.reserve() + self.stored / 16
+    }
+
+    /// Merges free room and writes take it all the time, so it warns again only after the disk has had plenty.
+    pub fn warning(&mut self) -> Option<News> {
+        let spare = self.spare(0);
+        self.has_warned &= spare < 2 * self.roomy() + self.stored / 2;
+        let is_due = spare < self.roomy() && !std::mem::replace(&mut self.has_warned, true);
+        is_due.then_some(News::NearlyFull { stored: self.stored, spare })
     }
 
     /// Whether so many deletions hide enough to be spilled for the room that they will free.
