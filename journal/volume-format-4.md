@@ -67,8 +67,7 @@ cost each write a copy of 2 KB. We did not time a boot. It hashes a file of vers
 
 ## Left for stores and segments
 
-- `News` has no `WritesWait` or `MeshIsSilent`, and `Disk` no `room` or `read_block`. Nothing in the core would feed or use them yet.
+[Spills and merges](spills-and-merges.md) finished the seam.
+
 - A second attempt at a healing may reuse a file's name, with other bytes. A disk that ignores removals must never report damage.
-- `Log::inventory_at` replaces the whole list with a new checkpoint, and `Log::new` calls every own file dead that the boot did not read. Both must
-  learn of segments before the refusal in `load.rs` goes.
 - A head of version 3 cannot be checked with no key. One write converts it.

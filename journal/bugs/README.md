@@ -43,6 +43,10 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [X333](X333-a-hooks-mark-outlived-it.md), [X361](X361-a-hook-that-raised-puts-others-in-doubt.md) | SQLAlchemy's mark of a running hook outlived it. | fixed; the patch is gone | `test_importing_the_dialect_replaces_nothing_of_sqlalchemys` |
 | [X332](X332-a-hooks-own-call-to-the-volume.md) | A hook's own call to the volume hid a saved commit. | fixed in `transact`, and a limit outside it | `test_a_hooks_own_call_to_the_volume_is_put_in_doubt_only_by_a_closure` |
 | [Z6](Z6-a-copied-table-inherited-an-avoided-index.md) | A copied table inherited an index that queries were meant to avoid. | fixed | `a_bulk_copy_of_its_table_does_not_inherit_it` |
+| [Z8](Z8-a-full-vault-could-not-sign.md) | A full `vault` with a daily limit could not sign. | fixed | In `samples.rs` |
+| [Z9](Z9-btrfs-and-quotas-stopped-a-volume.md) | On Btrfs, or under a quota, a volume stopped for good. | fixed | By hand |
+| [Z10](Z10-memory-was-kept-after-deletions.md) | An enclave kept the memory of deleted values. | fixed | By hand |
+| [Z11](Z11-killed-launches-left-empty-files.md) | Killed launches left empty files for ever. | fixed | `the_next_launch_removes_strays_and_the_segments_of_dead_readers` |
 | [X593](X593-the-check-of-fts-calls-the-programs-format.md) | The check of a restored FTS table called the program's `format()`. | fixed | `so_they_can_whichever_functions_the_program_has_removed_or_replaced` |
 | [X442](X442-unreported-damage-to-an-idle-log.md) | An owner acked on after damage, or ended and lost a volume that its memory had. | a key-value owner heals; damage that is not healed in time is a limit | `kv_heals_before_it_acks_a_write_and_before_it_exits_at_the_end_of_its_input` |
 | [X481](X481-unsynced-bytes-damaged-through-a-mapping.md) | A bare program acked bytes that were damaged before their sync. | fixed | `nor_if_that_came_through_a_mapping` |

@@ -5,6 +5,7 @@ mod losses;
 mod manual;
 pub mod mending;
 mod signing;
+mod spills;
 mod takeovers;
 
 use crate::support::{Local, Mesh, Program, eventually, run};

@@ -11,7 +11,12 @@ use std::sync::{Arc, OnceLock, Weak};
 
 /// Each ends when the driver is dropped.
 #[derive(Default)]
-pub(super) struct JobThreads(OnceLock<Box<Result<[Sender<VolumeJob>; 2], Error>>>);
+pub(super) struct JobThreads(OnceLock<Box<Result<[Sender<LayerChore>; 2], Error>>>);
+
+enum LayerChore {
+    Job(VolumeJob),
+    AskForRoom,
+}
 
 /// What a step leaves to be done once the lock is released.
 pub(super) struct LayerChores {
@@ -28,34 +33,50 @@ impl LayerChores {
 
 impl Driver {
     pub(super) fn do_chores(self: &Arc<Self>, LayerChores { jobs, wants_room }: LayerChores) {
-        for job in jobs {
+        // The answer can take a while, and this thread may be carrying an ack. But writes need the first one.
+        let is_first = self.job_threads.0.get().is_none();
+        if wants_room && is_first {
+            self.ask_for_room();
+        }
+        let asking =
+            (wants_room && !is_first).then_some((Lane::Background, LayerChore::AskForRoom));
+        let jobs = jobs.into_iter().map(|job| (job.lane(), LayerChore::Job(job)));
+        for (lane, chore) in asking.into_iter().chain(jobs) {
             match &**self.job_threads.0.get_or_init(|| Box::new(self.start_job_threads())) {
-                Ok([_, merges]) if job.lane() == Lane::Merge => drop(merges.send(job)),
-                Ok([spills, _]) => drop(spills.send(job)),
+                Ok([_, merges]) if lane == Lane::Merge => drop(merges.send(chore)),
+                Ok([spills, _]) => drop(spills.send(chore)),
                 Err(error) => self.tell(|state| {
                     state.instance.with_bare(|bare| bare.storage_failed(error.clone()));
                 }),
             }
         }
-        if let Some(room) = self.disk.as_ref().filter(|_| wants_room).map(|disk| disk.room()) {
+    }
+
+    fn ask_for_room(self: &Arc<Self>) {
+        if let Some(room) = self.disk.as_ref().map(|disk| disk.room()) {
             self.tell(|state| state.instance.note_room(room));
         }
     }
 
-    fn start_job_threads(self: &Arc<Self>) -> Result<[Sender<VolumeJob>; 2], Error> {
+    fn start_job_threads(self: &Arc<Self>) -> Result<[Sender<LayerChore>; 2], Error> {
         let start = |name| start_thread(name, Arc::downgrade(self));
         let both = with_signals_blocked(|| Ok([start("volume-spill")?, start("volume-merge")?]));
         both.map_err(|error| Error::io("cannot start the volume's threads", error))
     }
 }
 
-fn start_thread(name: &str, driver: Weak<Driver>) -> io::Result<Sender<VolumeJob>> {
-    let (sender, jobs) = channel::<VolumeJob>();
+fn start_thread(name: &str, driver: Weak<Driver>) -> io::Result<Sender<LayerChore>> {
+    let (sender, chores) = channel();
     let serve = move || {
-        for job in jobs {
+        for chore in chores {
             let Some(driver) = driver.upgrade() else { return };
-            let done = job.run(&driver);
-            driver.tell(|state| state.instance.job_done(done));
+            match chore {
+                LayerChore::AskForRoom => driver.ask_for_room(),
+                LayerChore::Job(job) => {
+                    let done = job.run(&driver);
+                    driver.tell(|state| state.instance.job_done(done));
+                }
+            }
         }
     };
     std::thread::Builder::new().name(name.into()).spawn(serve).map(|_| sender)

@@ -77,6 +77,8 @@ pub(super) struct Log {
     spills: SpillLimits,
     /// From the first spill on. It then sets the pace, and the budget only counts.
     pub layers: Option<Box<LayerFiles>>,
+    /// The length of the last list of runs.
+    list_bytes: usize,
     bytes_before_last_write: usize,
     /// The most that the table has had since the disk was last told that it has shrunk, and whether to tell it.
     most_bytes: usize,
@@ -145,6 +147,7 @@ impl Log {
             dead,
             trims: loaded.trims().collect(),
             budget,
+            list_bytes: 0,
             bytes_before_last_write: 0,
             most_bytes: 0,
             has_shrunk: false,
@@ -203,7 +206,10 @@ impl Log {
                 self.spills.first_bytes > MAX_LIVE && store.live_bytes() + length > MAX_LIVE;
             return if may_overflow { check_fits_memory(entries, store) } else { Ok(()) };
         };
-        let is_deletion = || DeletingWrite::of(entries, erases, store).is_some();
+        let is_deletion = || DeletingWrite::of(entries.clone(), erases, store).is_some();
+        // A record has room for over twice this, which leaves enough for what is already in memory.
+        limits::check("list of segments", self.list_bytes, Inventory::MAX_LEN)
+            .or_else(|error| if is_deletion() { Ok(()) } else { Err(error) })?;
         layers.admit(length, is_deletion, store, self.backlog_bytes)
     }
 
@@ -431,6 +437,7 @@ impl Log {
         self.tip_may_fill_the_disk = only_frees || only_deletes && first == self.epoch + 1;
         let inventory = self.inventory_at(last, acked, store);
         let runs = inventory.as_ref().map(|_| store.runs().encode()).unwrap_or_default();
+        self.list_bytes = if inventory.is_some() { runs.len() } else { self.list_bytes };
         let clear =
             Clear { counter: last, acked: (acked > self.epoch).then_some(acked), inventory };
         let mut task = Task::Record;

@@ -101,6 +101,9 @@ impl Directory {
                 let (segments, others): (Vec<_>, Vec<_>) =
                     files.iter().partition(|it| it.is_segment());
                 segments.iter().try_for_each(|&file| self.segments().remove(&self.dir, file))?;
+                self.segments
+                    .get()
+                    .map_or(Ok(()), |it| it.reserve.remove_if_unwanted(&self.dir))?;
                 if segments.is_empty() || !others.is_empty() {
                     return self.remove_all(others);
                 }

@@ -34,13 +34,22 @@ impl ReserveFile {
         self.wanted.load(Ordering::Relaxed) > 1
     }
 
+    /// For a volume that is being destroyed.
+    pub fn remove_if_unwanted(&self, dir: &Dir) -> io::Result<()> {
+        if self.wanted.load(Ordering::Relaxed) != 1 {
+            return Ok(());
+        }
+        let _changing = self.lock();
+        dir.remove_if_present(NAME)
+    }
+
     /// Brings the file to its size, and says how much the disk would take. If the file does not fit, that is
     /// only what it holds, whatever is said to be `free`.
     pub fn room(&self, dir: &Dir, free: impl Fn() -> u64) -> u64 {
-        let Some(wanted) = self.wanted.load(Ordering::Relaxed).checked_sub(1) else {
+        let _changing = self.lock();
+        let wanted @ 1.. = self.wanted.load(Ordering::Relaxed).saturating_sub(1) else {
             return free();
         };
-        let _changing = self.lock();
         match resize(dir, wanted) {
             Ok(held) if held < wanted => held,
             Ok(held) => free().saturating_add(held),
@@ -82,9 +91,6 @@ fn step_for(size: u64) -> u64 {
 
 /// Returns how much it then holds.
 fn resize(dir: &Dir, wanted: u64) -> io::Result<u64> {
-    if wanted == 0 {
-        return dir.remove_if_present(NAME).map(|()| 0);
-    }
     let file = match dir.open_to_rewrite(NAME) {
         Err(error) if error.kind() == ErrorKind::NotFound => dir.create(NAME),
         opened => opened,

@@ -19,6 +19,7 @@ mod moves;
 mod ports;
 mod quorum_replies;
 mod real_io;
+mod real_segments;
 mod rig;
 mod scans;
 mod sharing;

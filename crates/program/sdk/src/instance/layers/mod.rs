@@ -20,6 +20,7 @@ use super::ownership::{Course, Ownership};
 use super::{Output, Outputs};
 use crate::disk::{DiskOp, DiskReply, DiskResult, FileKind, FileName, Lane, News, is_shortage};
 use crate::format::Keys;
+use crate::segment::ReadFailure;
 use crate::store::{MemoryTable, Store};
 use crate::{Error, SpillLimits, Stall};
 use build::SegmentBuild;
@@ -28,6 +29,7 @@ use listing::SegmentListing;
 use pace::WritePace;
 use room::DiskRoom;
 use scrub::SegmentScrub;
+use std::io::ErrorKind::TimedOut;
 use tallyguard_layout::Listed;
 use tallyguard_protocol::planted::Bug;
 
@@ -293,11 +295,14 @@ impl LayerFiles {
         let Some(build) = builds.find(|build| build.place == place) else { return };
         match piece {
             Ok(piece) => build.take_piece(job, piece),
-            Err(failure) if failure.is_damage() => {
-                self.scrub.suspect(failure.file, bare);
-                self.give_up(place.lane, store, Some(failure.file));
+            Err(ReadFailure { error, .. }) if error.kind() == TimedOut || is_shortage(&error) => {
+                self.rest(store);
             }
-            Err(_) => self.rest(store),
+            // A sector that cannot be read would otherwise stop every merge.
+            Err(ReadFailure { file, .. }) => {
+                self.scrub.suspect(file, bare);
+                self.give_up(place.lane, store, Some(file));
+            }
         }
     }
 
