@@ -224,6 +224,27 @@ fn the_next_launch_removes_strays_and_the_segments_of_dead_readers() {
 }
 
 #[test]
+fn a_close_or_a_destruction_finishes_the_writes_that_wait_for_merges() {
+    for destroys in [false, true] {
+        let mut rig = spilling_rig(0);
+        let (owner, _) = filled(&mut rig, 300);
+        let waiting = (0..3000).find_map(|number| {
+            let key = format!("{:05}", number * 31 % 300);
+            let ticket = rig.start_put(owner, &key, &"v".repeat(1000));
+            while rig.step_where(|event| !is_of_a_merge(event)) {}
+            rig.instance(owner).outcome(&ticket).is_none().then_some(ticket)
+        });
+        let large = rig.start_put(owner, "large", &"v".repeat(20 * TABLE_BYTES));
+        (0..2000).for_each(|_| _ = rig.start_put(owner, "large", ""));
+        let instance = rig.instance(owner);
+        let end = if destroys { instance.destroy() } else { instance.close() }.unwrap();
+        for ticket in [waiting.unwrap(), large, end] {
+            rig.wait(owner, ticket).unwrap();
+        }
+    }
+}
+
+#[test]
 fn launches_that_each_write_once_and_close_still_get_their_merges_done() {
     let mut rig = spilling_rig(0);
     filled(&mut rig, 100);

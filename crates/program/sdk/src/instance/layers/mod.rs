@@ -384,7 +384,9 @@ impl LayerFiles {
         self.listing.note_acked(ownership.acked());
         self.land(Lane::Merge, store);
         let is_serving = ownership.course == Course::Serve;
-        if self.merge.is_none() && self.may_merge && may_begin && is_serving && !self.is_resting {
+        // The writes that a close has to finish may be waiting for merges.
+        let may_begin = may_begin && (is_serving || backlog > 0);
+        if self.merge.is_none() && self.may_merge && may_begin && !self.is_resting {
             self.begin_merge(keys, ownership.acked(), store, backlog);
         }
         if self.merge_task.is_none()
