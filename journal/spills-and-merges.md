@@ -39,8 +39,11 @@ directory reports only what it holds as room, so the core's one rule refuses gro
   called for the next. An inventory now counts as at most a sixteenth of a table.
 - **A deletion that freed nothing.** The table spilled early only when no room at all was spare. With a few bytes spare, writes were refused and the deletions stayed in memory. The core now remembers the write that it refused.
 - **A second one.** The inventories of the merge that freed the room took as much in the log. A full volume now spills those away too.
+- **A third.** `too_large` was said before the replaced logs were gone, and before the disk had been asked again. It now waits for both, and says `unavailable` until then.
 - **Btrfs could not shrink the reserve.** Cutting a file inside a block writes that block, and failed with `EDQUOT`, which ended the instance with 75 MiB of reserve unspent. Cutting inside an extent frees nothing.
   Every size is now a multiple of a power of two, and a reserve that cannot be cut is removed.
+- **A close waited for itself.** No merge began once a close had, and the last writes were waiting for merges.
+- **The first spill refused writes in the room that a checkpoint had needed.** The frozen table counted in full while it was written, and the reserve came on top. The reserve now lends to that spill.
 - **A boot could not take over from a busy merger.** A segment of the head had often gone before it was hashed, so no look was whole and none earned a fence. One that the boot has seen and that has since vanished now
   stops a claim, but not a fence. A damaged one, or one that never came, stops both.
 

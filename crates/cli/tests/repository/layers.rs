@@ -119,9 +119,11 @@ fn unsafe_code_is_forbidden_outside_the_modules_that_call_c() {
         let sources = root().join("crates").join(name).join("src");
         let rules: &[&str] = match name {
             "host/platform" => &["#[allow(unsafe_code)]\nmod sys;"],
-            "program/sdk" => {
-                &["#[allow(unsafe_code)]\nmod death_mark;", "#[allow(unsafe_code)]\nmod process;"]
-            }
+            "program/sdk" => &[
+                "#[allow(unsafe_code)]\nmod death_mark;",
+                "#[allow(unsafe_code)]\nmod heap;",
+                "#[allow(unsafe_code)]\nmod process;",
+            ],
             "program/sqlite" => &["#[allow(unsafe_code)]\nmod raw;"],
             "program/python" => &["#[allow(unsafe_code)]\nmod interpreter;"],
             "program/c" => &["#![allow(unsafe_code"],

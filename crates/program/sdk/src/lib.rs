@@ -44,6 +44,8 @@ mod ending;
 mod error;
 mod fingerprint;
 mod format;
+#[allow(unsafe_code)]
+mod heap;
 pub mod instance;
 mod key_cursor;
 mod key_range;

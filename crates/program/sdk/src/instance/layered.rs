@@ -47,7 +47,7 @@ impl Instance {
         }
     }
 
-    /// Whether it wants [`Self::note_room`]. Ask after [`Self::next_news`].
+    /// Whether it wants one more [`Self::note_room`]. Ask after [`Self::next_news`].
     pub fn take_room_request(&mut self) -> bool {
         self.layers().is_some_and(|(layers, ..)| layers.take_room_request())
     }

@@ -293,7 +293,7 @@ impl Log {
             store.freeze();
             let (spills, has_copies) = (self.spills, self.group.is_some());
             let new = || LayerFiles::new(spills, has_copies, InheritedLayers::default(), store);
-            self.layers.get_or_insert_with(new);
+            self.layers.get_or_insert_with(new).note_freeze(store);
         }
         (self.checkpointing, self.owes_checkpoint) = (true, false);
         self.budget.bytes_since_snapshot = 0;
@@ -670,7 +670,8 @@ impl Log {
         let task = self.task(lane).take();
         match (&task, &mut self.layers) {
             (Some(Task::NewLog(log)), _) => self.unannounced = Some(*log),
-            (Some(Task::Removing(_) | Task::Freeing { .. }), Some(layers)) => layers.note_removal(),
+            (Some(Task::Removing(_)), Some(layers)) => layers.note_removal(),
+            (Some(Task::Freeing { .. }), Some(layers)) => layers.note_spill_end(),
             _ => {}
         }
         match (task, reply) {

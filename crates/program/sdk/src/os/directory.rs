@@ -210,7 +210,7 @@ impl Directory {
         files.iter().try_for_each(|&file| self.remove(file, is_pinned).map_err(about(file)))?;
         self.former().forget(&files);
         if self.has_shrunk.swap(false, Ordering::Relaxed) {
-            super::heap::release_free_pages();
+            crate::heap::release_free_pages();
         }
         if let Some(directory) = directory {
             self.former().remove_leftovers(&self.dir)?;
@@ -314,6 +314,7 @@ impl Directory {
         let mut slot = self.slot(name.kind);
         let directory = (offset == 0).then(|| self.dir.prepare_sync()).transpose()?;
         if offset == 0 {
+            slot.iter_mut().for_each(|ended| _ = self.release(ended));
             *slot = Some(Growing::new(&self.dir, name, self.create(name)?));
         }
         let growing = slot.as_mut().filter(|open| open.name == name).ok_or(ErrorKind::NotFound)?;
@@ -366,12 +367,27 @@ impl Directory {
         };
         loop {
             match self.change(growing.name, || self.with_reserve(|| growing.write(offset, bytes))) {
+                // A checkpoint frees more than any deletion would.
+                Err(it)
+                    if is_full(&it)
+                        && growing.name.kind == FileKind::Checkpoint
+                        && self.release_the_log() => {}
                 Err(it) if is_full(&it) && is_room_due() => {
                     std::thread::sleep(ROOM_INTERVAL);
                 }
                 written => return written,
             }
         }
+    }
+
+    fn release_the_log(&self) -> bool {
+        self.slot(FileKind::Log).as_mut().is_some_and(|log| self.release(log))
+    }
+
+    /// Gives up the room that a log holds for deletions. Returns whether there was any. The next check finds
+    /// whatever made it fail.
+    fn release(&self, log: &mut Growing) -> bool {
+        log.holds_room() && self.change(log.name, || log.release()).is_ok()
     }
 
     /// Sets this instance's own changes to a file apart from those of others.

@@ -73,6 +73,15 @@ impl Growing {
         self.length.max(self.held) >= end
     }
 
+    pub fn holds_room(&self) -> bool {
+        self.held > self.length.max(self.content.length())
+    }
+
+    pub fn release(&mut self) -> io::Result<()> {
+        self.held = 0;
+        self.file.set_len(self.length.max(self.content.length()))
+    }
+
     /// Takes room for `bytes` after the data's `end`. Returns false if the disk is too full.
     pub fn hold(&mut self, end: u64, bytes: u64) -> bool {
         let bytes = bytes + HOLDING_STEP;

@@ -5,8 +5,6 @@ mod dir_disk;
 mod directory;
 mod former;
 mod growing;
-#[allow(unsafe_code)]
-mod heap;
 mod held;
 mod host_log;
 mod inherited;

@@ -76,6 +76,11 @@ pub(super) struct LayerFiles {
     has_compacted: bool,
     /// The merge lane's last turn went to the scrub.
     has_just_checked: bool,
+    /// From a freeze until the files that the spill replaces are gone.
+    is_spilling: bool,
+    /// The reserve lends this much to a spill of more than one table, such as the first, until the files that
+    /// it replaces are gone.
+    lent_bytes: usize,
     /// The length of the last write that was refused for lack of room, until another has been taken.
     refused_bytes: usize,
     /// A write was refused for lack of room, and no record has been sealed yet.
@@ -107,6 +112,8 @@ impl LayerFiles {
             backoff: Backoff::default(),
             has_compacted: false,
             has_just_checked: false,
+            is_spilling: false,
+            lent_bytes: 0,
             refused_bytes: 0,
             wants_to_begin: false,
             told_reserve: None,
@@ -156,12 +163,14 @@ impl LayerFiles {
     }
 
     /// What is in memory, and has yet to take its room on the disk.
-    fn owed(store: &Store, backlog: usize) -> usize {
-        store.encoded_bytes() + store.frozen_bytes() + backlog
+    fn owed(&self, store: &Store, backlog: usize) -> usize {
+        let frozen = store.frozen_bytes().saturating_sub(self.pace.spilled());
+        let lent = self.lent_bytes.min(2 * self.room.table_bytes);
+        (store.encoded_bytes() + frozen + backlog).saturating_sub(lent)
     }
 
     pub fn room_for_writes(&self, store: &Store, backlog: usize) -> u64 {
-        self.room.spare(Self::owed(store, backlog)) / 2
+        self.room.spare(self.owed(store, backlog)) / 2
     }
 
     /// Refuses a write of `bytes` that would take the room which deletions need.
@@ -172,7 +181,7 @@ impl LayerFiles {
         store: &Store,
         backlog: usize,
     ) -> Result<(), Error> {
-        let owed = Self::owed(store, backlog);
+        let owed = self.owed(store, backlog);
         if self.room.admits(bytes, false, owed) {
             self.refused_bytes = 0;
             return Ok(());
@@ -183,10 +192,10 @@ impl LayerFiles {
         self.refused_bytes = bytes;
         self.room.ask_again();
         self.wants_to_begin = !self.may_merge;
-        let will_spill = store.frozen_tables() > 0 || self.spill_frees_room(store, backlog);
+        let will_spill = self.is_spilling || self.spill_frees_room(store, backlog);
         let has_work = store.runs().has_merge_work() || !self.has_compacted;
         let will_merge = has_work || !self.is_idle();
-        if self.wants_to_begin || will_merge || will_spill {
+        if self.wants_to_begin || will_merge || will_spill || self.room.may_have_grown() {
             return Err(Error::Unavailable(Stall::MakingRoom));
         }
         let held = self.room.stored as usize + owed;
@@ -201,7 +210,7 @@ impl LayerFiles {
     }
 
     fn is_full(&self, store: &Store, backlog: usize) -> bool {
-        !self.room.admits(self.refused_bytes, false, Self::owed(store, backlog))
+        !self.room.admits(self.refused_bytes, false, self.owed(store, backlog))
     }
 
     pub fn spill_fits(&self, store: &Store) -> bool {
@@ -237,14 +246,14 @@ impl LayerFiles {
     }
 
     fn is_tight(&self, store: &Store, backlog: usize) -> bool {
-        self.room.tightness(Self::owed(store, backlog)) > 0.0 || self.is_full(store, backlog)
+        self.room.tightness(self.owed(store, backlog)) > 0.0 || self.is_full(store, backlog)
     }
 
     pub fn note_logged(&mut self, bytes: usize, entry_bytes: usize, store: &Store, backlog: usize) {
         (self.may_merge, self.wants_to_begin) = (true, false);
         self.room.note_written(bytes);
         let extra_runs = store.runs().count().saturating_sub(self.limits.easy_runs);
-        let tightness = self.room.tightness(Self::owed(store, backlog));
+        let tightness = self.room.tightness(self.owed(store, backlog));
         self.pace.note_logged(entry_bytes, extra_runs, tightness, self.room.table_bytes);
     }
 }
@@ -344,6 +353,18 @@ impl LayerFiles {
         self.room.note_runs(store.runs());
     }
 
+    pub fn note_freeze(&mut self, store: &Store) {
+        self.is_spilling = true;
+        self.lent_bytes = store.frozen_bytes().saturating_sub(self.room.table_bytes);
+        self.pace.begin_spill(store.frozen_bytes());
+    }
+
+    /// The logs and the checkpoint before the last spill have been removed.
+    pub fn note_spill_end(&mut self) {
+        self.is_spilling = false;
+        self.room.note_freed(std::mem::take(&mut self.lent_bytes));
+    }
+
     /// Call it once every write of the frozen tables is in a sealed record, or will be in none.
     pub fn begin_spill(&mut self, store: &Store) {
         self.inventories = 0;
@@ -369,7 +390,7 @@ impl LayerFiles {
     }
 
     pub fn note_removal(&mut self) {
-        self.room.ask_again();
+        self.room.note_freed(0);
     }
 
     /// Starts what the merge lane is free for. `may_begin` is false while no record can follow a step.

@@ -25,6 +25,10 @@ impl WritePace {
         (self.to_spill, self.spilled, self.logged) = (frozen_bytes, 0, 0);
     }
 
+    pub fn spilled(&self) -> usize {
+        self.spilled
+    }
+
     pub fn note_spilled(&mut self, bytes: usize) {
         self.spilled += bytes;
     }

@@ -23,6 +23,10 @@ pub(super) struct DiskRoom {
     /// What has been written since the disk was last asked.
     unasked: u64,
     is_stale: bool,
+    /// How many times it has been asked, has answered, and must answer before the last removal shows.
+    asked: u64,
+    answered: u64,
+    shows_removal: u64,
     has_warned: bool,
     /// These three are of the runs. They take too long to find for each write.
     pub stored: u64,
@@ -39,6 +43,9 @@ impl DiskRoom {
             free: u64::MAX,
             unasked: 0,
             is_stale: true,
+            asked: 0,
+            answered: 0,
+            shows_removal: 0,
             has_warned: false,
             stored: 0,
             bytes_an_entry: 0,
@@ -62,16 +69,27 @@ impl DiskRoom {
         self.is_stale |= self.unasked > (self.table_bytes / 8) as u64;
     }
 
+    /// At least this much has come back. It counts until the disk's next answer.
+    pub fn note_freed(&mut self, bytes: usize) {
+        (self.free, self.is_stale) = (self.free.saturating_add(bytes as u64), true);
+        self.shows_removal = self.asked + 1;
+    }
+
+    pub fn may_have_grown(&self) -> bool {
+        self.answered < self.shows_removal
+    }
+
     pub fn ask_again(&mut self) {
         self.is_stale = true;
     }
 
     pub fn take_request(&mut self) -> bool {
+        self.asked += u64::from(self.is_stale);
         std::mem::take(&mut self.is_stale)
     }
 
     pub fn take_answer(&mut self, free: u64) {
-        (self.free, self.unasked) = (free, 0);
+        (self.free, self.unasked, self.answered) = (free, 0, self.answered + 1);
         let most = self.limits.table_bytes;
         let share = free.saturating_add(self.stored) / TABLES_A_DISK;
         // A size that followed each answer would move the reserve, and so the next answer.
