@@ -1,12 +1,11 @@
 //! The stores in `status`.
 
 use crate::table::{or_dash, table};
-use anyhow::Result;
 use serde::Serialize;
 use std::path::PathBuf;
 use std::time::Duration;
 use tallyguard_ops::files::config::{Address, Name};
-use tallyguard_ops::stores::hosts::{StoreHost, StoreHosts};
+use tallyguard_ops::stores::hosts::StoreHost;
 use tallyguard_ops::stores::visit::StoreVisit;
 use tallyguard_ops::{MeshDir, in_parallel};
 
@@ -27,22 +26,21 @@ pub struct StoreReport {
     note: Option<String>,
 }
 
-pub fn of_mesh(mesh: &MeshDir, timeout: Option<Duration>) -> Result<Vec<StoreReport>> {
-    let report = |host: StoreHost| {
-        let timeout = timeout.map_or(TIMEOUT, |it| it.min(TIMEOUT));
-        let note = StoreVisit::open(&mesh.authority, &host, timeout).err();
-        let (data_dir, pid) = tallyguard_dev::local_store(mesh, &host.machine).unzip();
+pub fn of_mesh(mesh: &MeshDir, timeout: Option<Duration>) -> Vec<StoreReport> {
+    in_parallel(&mesh.config.hosts, |config| {
+        let visit = |host| StoreVisit::open(&mesh.authority, &host, timeout.unwrap_or(TIMEOUT));
+        let note = StoreHost::of(mesh, config).and_then(visit).err();
+        let (data_dir, pid) = tallyguard_dev::local_store(mesh, &config.machine).unzip();
         StoreReport {
-            machine: host.config.machine,
-            zone: host.config.zone,
+            machine: config.machine.clone(),
+            zone: config.zone.clone(),
             state: if note.is_none() { "up" } else { "down" },
-            address: host.config.store,
+            address: config.store.clone(),
             pid: pid.flatten(),
             data_dir,
             note: note.map(|why| format!("{why:#}")),
         }
-    };
-    Ok(in_parallel(StoreHosts::of(mesh)?.0, report))
+    })
 }
 
 /// None if the mesh has no stores.

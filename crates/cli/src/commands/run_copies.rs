@@ -69,12 +69,19 @@ pub fn settings(
     on: &MachineArg,
 ) -> Result<Vec<(String, String)>> {
     let Some(Copies { group, .. }) = manifest.unverified().copies() else { return Ok(Vec::new()) };
-    let (name, hosts) = (mesh.this_machine(on.machine.clone())?, StoreHosts::of(mesh)?);
+    let (name, hosts) =
+        (mesh.this_machine(on.machine.clone())?, StoreHosts::with_keys_in(mesh).only_in(group));
     if group.zone_of(mesh.machine(&name)?).is_none() {
         let members = Vec::from_iter(group.machines().map(|(_, it)| hosts.name_of(it))).join(", ");
         let why =
             format!("the volume's stores serve only the machines {members}, and this is {name}");
         return Err(Failure::usage(why).into());
     }
-    Ok(vec![(StoreAddresses::SETTING.into(), hosts.only_in(group).addresses().to_string())])
+    for (_, machine) in group.machines().filter(|&(_, it)| hosts.with_key(it).is_none()) {
+        say(format_args!(
+            "warning: this mesh directory lacks the host {machine:.16} of the volume's group, so its \
+             store counts as down"
+        ));
+    }
+    Ok(vec![(StoreAddresses::SETTING.into(), hosts.addresses().to_string())])
 }

@@ -53,7 +53,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         cells.push(table(heading, status.cells.iter().map(summary)));
     }
     cells.extend(status.incomplete.iter().map(|why| format!("WARNING: {why}")));
-    let stores = store_status::of_mesh(&mesh, timeout)?;
+    let stores = store_status::of_mesh(&mesh, timeout.filter(|_| !args.wait));
     cells.extend(store_status::describe(&stores));
     let text = if cells.is_empty() { "the config has no cell".into() } else { cells.join("\n\n") };
     Ok(output.print(&WholeStatus { status, stores }, text)?)

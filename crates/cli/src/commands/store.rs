@@ -8,7 +8,7 @@ use signal_hook::low_level::signal_name;
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
-use tallyguard_ops::stores::hosts::StoreHosts;
+use tallyguard_ops::stores::hosts::StoreHost;
 use tallyguard_ops::stores::plan::store_manifest_path;
 use tallyguard_ops::stores::visit::StoreVisit;
 use tallyguard_supervisor::store::{StoreJob, StoreSupervisor};
@@ -42,7 +42,11 @@ pub struct Args {
 pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let mesh = args.mesh.open()?;
     let (machine, config) = (mesh.this_machine(args.machine.machine)?, &mesh.config.store);
-    let host = StoreHosts::of(&mesh)?.named(&machine)?.clone();
+    let (mut host, bind) = (StoreHost::named(&mesh, &machine)?, args.bind.or(config.bind));
+    if let Some(ip) = bind {
+        // The address that others dial may not lead here from this machine.
+        host.config.store = SocketAddr::new(ip, host.store.port()).into();
+    }
     let data_dir = mesh.choose_path(args.dir, &config.dir).ok_or_else(|| {
         Failure::usage("name the store's disk, with --dir or `dir` under [store]")
     })?;
@@ -53,7 +57,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         image: std::env::current_exe()?,
         manifest: manifest.unwrap_or_else(|| store_manifest_path(&mesh.path)),
         data_dir,
-        bind: args.bind.or(config.bind),
+        bind,
         metrics: args.metrics.or(config.metrics),
         log: None,
     };

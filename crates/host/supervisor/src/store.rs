@@ -14,7 +14,8 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use tallyguard_ops::files::config::Name;
 use tallyguard_ops::files::document::Document;
-use tallyguard_ops::stores::hosts::StoreHosts;
+use tallyguard_ops::records::mesh_dir::CONFIG;
+use tallyguard_ops::stores::hosts::{StoreHost, StoreHosts};
 use tallyguard_ops::waiting::retry;
 use tallyguard_ops::{MeshDir, invalid, unavailable};
 use tallyguard_platform::{LaunchError, LaunchSpec, Running};
@@ -22,8 +23,9 @@ use tallyguard_protocol::manifest::{Role, SignedManifest};
 use tallyguard_protocol::store_settings::{StoreAddresses, StoreSettings};
 
 const PLATFORM_TIMEOUT: Duration = Duration::from_secs(30);
-const WATCH_PERIOD: Duration = Duration::from_millis(20);
-const ADDRESSES_PERIOD: Duration = Duration::from_secs(2);
+const WATCH_PERIOD: Duration = Duration::from_millis(50);
+/// How often names are looked up again. A change of the config is seen at once.
+const ADDRESSES_PERIOD: Duration = Duration::from_secs(30);
 /// A store that keeps dying is launched no more often than this.
 const LEAST_LIFE: Duration = Duration::from_millis(500);
 
@@ -104,17 +106,20 @@ impl StoreJob {
 
     /// Fails if the store ends before it is told to stop.
     fn attend(&self, mut launch: StoreLaunch, goes_on: impl Fn(Duration) -> bool) -> Result<()> {
-        let mut looked = Instant::now();
+        let (mut looked, mut config_seen) = (Instant::now(), None);
         while goes_on(WATCH_PERIOD) {
             if let Some(status) = launch.enclave.try_wait()? {
                 return Err(anyhow!("the store has ended ({status})"));
             }
-            if looked.elapsed() < ADDRESSES_PERIOD {
+            let config = self.mesh.join(CONFIG).metadata().and_then(|it| it.modified()).ok();
+            if std::mem::replace(&mut config_seen, config) == config
+                && looked.elapsed() < ADDRESSES_PERIOD
+            {
                 continue;
             }
             // A directory that is half copied is no reason to stop.
-            if let Ok(hosts) = MeshDir::open(&self.mesh).and_then(|mesh| StoreHosts::of(&mesh))
-                && let addresses = hosts.addresses()
+            if let Ok(mesh) = MeshDir::open(&self.mesh)
+                && let addresses = StoreHosts::with_keys_in(&mesh).addresses()
                 && addresses != launch.told
             {
                 let line = format!("{addresses}\n");
@@ -128,15 +133,14 @@ impl StoreJob {
 
     fn launch(&self) -> Result<StoreLaunch> {
         let mesh = MeshDir::open(&self.mesh)?;
-        let hosts = StoreHosts::of(&mesh)?;
-        let host = hosts.named(&self.machine)?;
+        let host = StoreHost::named(&mesh, &self.machine)?;
         let agent = mesh.config.agent.listen.as_ref();
         let agent = agent.ok_or_else(|| invalid!("the config has no `listen` under [agent]"))?;
         let settings = StoreSettings {
             agent: tallyguard_daemon::resolve(agent)?,
             listen: listen_address(&host.store, self.bind)?,
             metrics: self.metrics,
-            stores: hosts.addresses(),
+            stores: StoreHosts::with_keys_in(&mesh).addresses(),
             capacity: Some(host.capacity.0),
         };
         let manifest = SignedManifest::load(&self.manifest)?;

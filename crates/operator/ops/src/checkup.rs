@@ -69,7 +69,7 @@ pub fn check(mesh: &MeshDir, node: &NodeFiles) -> Result<Vec<String>> {
 fn check_stores(mesh: &MeshDir, NodeFiles { machine, image, .. }: &NodeFiles) -> Result<String> {
     let (hosts, plan) = (StoreHosts::of(mesh)?, StorePlan::read(&mesh.path)?);
     if let ImageSource::InstalledWith(tallyguard) = image
-        && machine.as_ref().is_some_and(|it| hosts.named(it).is_ok())
+        && hosts.0.iter().any(|host| Some(&host.machine) == machine.as_ref())
     {
         let path = mesh.choose_path(None, &mesh.config.store.manifest);
         let path = path.unwrap_or_else(|| store_manifest_path(&mesh.path));

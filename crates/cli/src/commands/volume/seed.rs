@@ -8,7 +8,7 @@ use std::time::Duration;
 use tallyguard_ops::MeshDir;
 use tallyguard_ops::files::config::ByteSize;
 use tallyguard_ops::files::document::Document;
-use tallyguard_ops::stores::hosts::StoreHosts;
+use tallyguard_ops::stores::hosts::{StoreHost, StoreHosts};
 use tallyguard_ops::stores::visit::StoreVisit;
 use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::manifest::SignedManifest;
@@ -34,9 +34,9 @@ pub struct Args {
 pub fn run(mesh: &MeshDir, args: Args, timeout: Duration, output: OutputMode) -> Result<()> {
     let volume = CopiedVolume::verify(&SignedManifest::load(&args.manifest)?, &mesh.authority)
         .map_err(|why| Failure::usage(format!("{:?}: {why}", args.manifest)))?;
-    let hosts = StoreHosts::of(mesh)?;
-    let host = hosts.named(&mesh.this_machine(args.machine.machine)?)?;
+    let host = &StoreHost::named(mesh, &mesh.this_machine(args.machine.machine)?)?;
     if !volume.homes().contains(&host.key) {
+        let hosts = StoreHosts::with_keys_in(mesh);
         let homes = volume.homes().map(|home| hosts.name_of(home)).join(", ");
         let why = format!("the volume's homes are {homes}, and this is {}", host.machine);
         return Err(Failure::usage(why).into());

@@ -1,14 +1,17 @@
 //! What a volume with copies outlives.
 
 use super::{await_copies, destroy_host, kv_on, on_host, with_hosts};
-use crate::support::{Dev, Load, Program, Signal, run, signal};
+use crate::support::{
+    Dev, Load, Local, Process, Program, Signal, copy_files, eventually, freeze, run, signal,
+};
 use serde_json::json;
 use tallyguard_dev::CellPlan;
 
 #[test]
 fn kv_boots_on_another_host_with_every_acked_write_after_its_own_disk_is_deleted() {
     let dev = Dev::start(&["--nodes", "3", "--hosts", "3"]);
-    let stores = dev.status()["stores"].clone();
+    let stores =
+        run(&mut dev.command(&["status", "--json", "--timeout=60"])).json()["stores"].take();
     for (number, store) in stores.as_array().unwrap().iter().enumerate() {
         let expected = json!([format!("host-{number}"), format!("zone-{number}"), "up"]);
         assert_eq!(json!([store["machine"], store["zone"], store["state"]]), expected);
@@ -16,7 +19,7 @@ fn kv_boots_on_another_host_with_every_acked_write_after_its_own_disk_is_deleted
     let load = Load::start([on_host(&dev, "kv", "ledger", 0)]);
     load.progress(50);
     let pid = stores[0]["pid"].as_u64().unwrap() as u32;
-    crate::support::freeze(pid);
+    freeze(pid);
     let written = load.kill();
     std::fs::remove_dir_all(stores[0]["data_dir"].as_str().unwrap()).unwrap();
     signal(pid, Signal::KILL);
@@ -70,10 +73,11 @@ fn writes_go_on_without_any_one_store() {
 fn with_two_stores_down_nothing_is_acked() {
     let mesh = with_hosts(3);
     let impatient = || Program::start(on_host(&mesh, "kv", "ledger", 0).args(["--timeout", "1"]));
-    kv_on(&mesh, "ledger", 0).put("key", "before");
-    let mut kv = crate::support::eventually("it boots within its short timeout", || {
+    let mut kv = eventually("it boots within its short timeout", || {
         Some(impatient()).filter(|kv| kv.boot["ok"] == true)
     });
+    let put = json!({"op": "put", "key": "key", "value": "acked"});
+    eventually("a write is acked", || kv.call(put.clone())["counter"].as_u64());
     let head = || run(&mut mesh.command(&["volume", "inspect", "ledger", "--json"])).ok().json();
     let before = head();
     mesh.local.hosts()[1..].iter().for_each(|host| host.kill());
@@ -85,8 +89,7 @@ fn with_two_stores_down_nothing_is_acked() {
     run(&mut mesh.command(&["stores", "safe-to-stop", "host-0"])).fails(3, "not safe");
 
     mesh.local.hosts()[1].start().unwrap();
-    let put = json!({"op": "put", "key": "key", "value": "later"});
-    crate::support::eventually("a write is acked", || kv.call(put.clone())["counter"].as_u64());
+    eventually("a write is acked", || kv.call(put.clone())["counter"].as_u64());
 }
 
 #[test]
@@ -109,7 +112,7 @@ fn a_manifest_with_one_copy_cannot_take_the_volume_even_with_a_stores_files() {
     let id =
         run(&mut mesh.command(&["volume", "inspect", "ledger", "--json"])).json()["id"].clone();
     let kept = mesh.local.hosts()[1].data_dir.join(id.as_str().unwrap());
-    let disk = crate::support::copy_files(&kept, &mesh.scratch("disk"));
+    let disk = copy_files(&kept, &mesh.scratch("disk"));
     let mut thief = mesh.kv("ledger", &disk);
     assert!(thief.boot["message"].as_str().unwrap().contains("names none"), "{}", thief.boot);
     assert_eq!(thief.finish(), Some(5));
@@ -120,8 +123,7 @@ fn a_manifest_with_one_copy_cannot_take_the_volume_even_with_a_stores_files() {
 fn a_standby_takes_over_from_a_host_that_is_destroyed() {
     let mesh = with_hosts(3);
     let mut owner = kv_on(&mesh, "ledger", 0);
-    let standby =
-        crate::support::Process::spawn(on_host(&mesh, "kv", "ledger", 1).arg("--standby"));
+    let standby = Process::spawn(on_host(&mesh, "kv", "ledger", 1).arg("--standby"));
     owner.put("key", "value");
     signal(owner.pid(), Signal::KILL);
     destroy_host(&mesh, 0);
@@ -145,7 +147,7 @@ fn stores_outlive_a_recovery_and_mend_after_it() {
 
 #[test]
 fn stores_follow_a_volume_to_another_cell() {
-    let mesh = crate::support::Local::start(|options| {
+    let mesh = Local::start(|options| {
         (options.cells, options.hosts) = (vec![CellPlan::new(3, 0); 2], 3);
     });
     let mut kv = kv_on(&mesh, "ledger", 0);

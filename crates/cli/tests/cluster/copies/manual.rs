@@ -16,10 +16,17 @@ fn the_trial_reads_on_one_host_what_another_wrote() {
     let page = include_str!("../../../../../docs/operate/copies.md");
     let mut commands = page.lines().filter_map(|line| line.strip_prefix("$ "));
     let mut reader = Rehearsal::with_binary(crate::support::BINARY.as_ref());
+    // A store that lags may still be making files, which a reader's fingers are too slow to meet.
+    let outlast_the_store = |line: &str| match line.starts_with("rm ") {
+        true => format!("until {line}; do :; done"),
+        false => line.into(),
+    };
     let dev = commands.next().unwrap().replace(" &", " > dev.log &");
     reader.shell(&format!("{dev}\nuntil grep -qs ^ready dev.log; do kill -0 $!; sleep 0.1; done"));
-    let printed = reader
-        .shell(&format!("export TALLYGUARD_TIMEOUT=60\n{}", Vec::from_iter(commands).join("\n")));
+    let printed = reader.shell(&format!(
+        "export TALLYGUARD_TIMEOUT=60\n{}",
+        Vec::from_iter(commands.map(outlast_the_store)).join("\n")
+    ));
     assert_says(&printed, &[r#""value":"1""#, "copies in"]);
 }
 

@@ -1,7 +1,7 @@
 //! Who may be given copies, and where they may run.
 
 use super::{await_copies, kv_on, on_host, with_hosts};
-use crate::support::{BINARY, Mesh, Outcome, Program, run};
+use crate::support::{BINARY, Mesh, Outcome, Program, eventually, run};
 use serde_json::Value;
 
 fn sign(mesh: &Mesh, flags: &str) -> Outcome {
@@ -117,4 +117,51 @@ fn a_volume_that_was_launched_with_copies_too_early_can_still_be_seeded() {
     await_copies(&mesh, "ledger", 3);
     assert_eq!(kv_on(&mesh, "ledger", 0).get("key").unwrap(), "value");
     seed("disk").fails(2, "already holds");
+}
+
+#[test]
+fn a_retired_volume_gives_its_space_back_and_its_stores_delete_it() {
+    let mesh = with_hosts(3);
+    edit_config(&mesh, |text| text.replace("\"1.0 PiB\"", "\"10 GiB\""));
+    sign(&mesh, "--volume a --copies 3 --space 5GiB").ok();
+    kv_on(&mesh, "a", 0).put("key", "value");
+    await_copies(&mesh, "a", 3);
+    sign(&mesh, "--volume b --copies 3 --space 5GiB").fails(2, "left; add hosts");
+    json_of(&mesh, "order retire --volume a --yes");
+    sign(&mesh, "--volume b --copies 3 --space 5GiB").ok();
+
+    let host = &mesh.local.hosts()[0];
+    host.start().unwrap();
+    eventually("its files are gone", || {
+        host.data_dir.read_dir().unwrap().next().is_none().then_some(())
+    });
+}
+
+#[test]
+fn a_revoked_host_gets_no_new_volume_and_loses_its_place() {
+    let mesh = with_hosts(6);
+    kv_on(&mesh, "ledger", 1).put("key", "value");
+    let revoked = json_of(&mesh, "volume homes ledger")["homes"][0].as_str().unwrap().to_owned();
+    json_of(&mesh, &format!("order revoke-machine {revoked} --yes"));
+    sign(&mesh, "--volume new --copies 3 --space 1GiB").fails(2, "stores plan");
+    let plan = json_of(&mesh, "stores plan");
+    assert_eq!(plan["groups"][0]["hosts"].as_array().unwrap().len(), 5, "{plan}");
+    assert_eq!(json_of(&mesh, "stores outdated")["volumes"][0], "ledger");
+
+    assert_eq!(kv_on(&mesh, "ledger", 1).get("key").unwrap(), "value");
+    let count = await_copies(&mesh, "ledger", 3);
+    assert!(!count.to_string().contains(&revoked), "{count}");
+}
+
+#[test]
+fn a_host_that_is_listed_before_it_is_enrolled_stops_no_other() {
+    let mesh = with_hosts(3);
+    kv_on(&mesh, "ledger", 0).put("key", "value");
+    let listed =
+        "[[host]]\nmachine = 'next'\nzone = 'zone-0'\nstore = '127.0.0.1:1'\ncapacity = '1 GiB'\n";
+    edit_config(&mesh, |text| text + listed);
+    mesh.local.hosts().iter().for_each(|host| host.start().unwrap());
+    assert_eq!(kv_on(&mesh, "ledger", 1).get("key").unwrap(), "value");
+    assert_eq!(mesh.status()["stores"][3]["state"], "down");
+    run(&mut mesh.command(&["stores", "plan"])).fails(2, "machine enrol");
 }

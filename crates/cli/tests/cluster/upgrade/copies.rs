@@ -38,10 +38,12 @@ fn no_volume_with_copies_is_signed_for_a_cell_with_older_nodes_or_moved_to_one()
         "give_copies --volume account-1 || echo exit $?
         give_copies --new --volume $(tallyguard volume name early --cell main) || echo exit $?
         name=$(tallyguard volume name late --cell second); give_copies --new --volume $name
-        tallyguard order move --to main --volume $name 2>&1 || echo exit $?",
+        tallyguard order move --to main --volume $name 2>&1 || echo exit $?
+        tallyguard volume inspect $name",
     );
     assert_says(&said, "may have nodes of release 0.6", 3);
     assert_says(&said, "exit 2", 3);
+    assert_says(&said, "in cell second", 1);
 
     // The tools never sign this one. Old nodes cannot read it, and must only ignore it.
     let mesh = MeshDir::open(&operator.path("whole")).unwrap();

@@ -3,6 +3,7 @@
 use super::new_names::Birthplaces;
 use super::{Hints, Release, check_size};
 use crate::asking::copies_level::check_serves_copies;
+use crate::asking::leader::Leader;
 use crate::files::keys::check_may_sign;
 use crate::records::register::{Home, Register, SignedCopies};
 use crate::stores::plan::StorePlan;
@@ -74,7 +75,10 @@ pub(super) fn check(
         let longest = Copies { group: plan.group(group)?.clone(), space: u64::MAX, store_floors };
         check_size(mesh, signer, release, volumes, Some(longest))?;
     }
-    let check = |cell| check_serves_copies(&mesh.cell_on(cell)?, hints.timeout);
+    let check = |route| {
+        let cell = mesh.cell_on(route)?;
+        check_serves_copies(&cell, &Leader::of(cell.clone(), hints.timeout)?.review()?.view)
+    };
     cells_of_new_copies.into_iter().map(|lineage| lineage.route()).try_for_each(check)
 }
 

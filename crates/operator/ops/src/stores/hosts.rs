@@ -16,6 +16,20 @@ pub struct StoreHost {
     pub config: HostConfig,
 }
 
+impl StoreHost {
+    pub fn of(mesh: &MeshDir, config: &HostConfig) -> Result<Self> {
+        Ok(Self { key: mesh.machine(&config.machine)?, config: config.clone() })
+    }
+
+    pub fn named(mesh: &MeshDir, name: &Name) -> Result<Self> {
+        let found = mesh.config.hosts.iter().find(|host| host.machine == *name);
+        Self::of(
+            mesh,
+            found.ok_or_else(|| invalid!("{CONFIG} has no [[host]] with machine = \"{name}\""))?,
+        )
+    }
+}
+
 impl Deref for StoreHost {
     type Target = HostConfig;
 
@@ -29,12 +43,14 @@ impl Deref for StoreHost {
 pub struct StoreHosts(pub Vec<StoreHost>);
 
 impl StoreHosts {
-    /// It fails if one has not been enrolled.
+    /// It fails if the key of one cannot be read.
     pub fn of(mesh: &MeshDir) -> Result<Self> {
-        let host = |config: &HostConfig| {
-            Ok(StoreHost { key: mesh.machine(&config.machine)?, config: config.clone() })
-        };
-        mesh.config.hosts.iter().map(host).collect::<Result<_>>().map(Self)
+        mesh.config.hosts.iter().map(|it| StoreHost::of(mesh, it)).collect::<Result<_>>().map(Self)
+    }
+
+    /// For a launch, which some other host's missing key must not stop.
+    pub fn with_keys_in(mesh: &MeshDir) -> Self {
+        Self(mesh.config.hosts.iter().filter_map(|it| StoreHost::of(mesh, it).ok()).collect())
     }
 
     /// Those that are neither draining nor revoked.
@@ -43,11 +59,6 @@ impl StoreHosts {
         let mut hosts = Self::of(mesh)?;
         hosts.0.retain(|host| !host.draining && !revoked.contains(&MachineTag::new(host.key)));
         Ok(hosts)
-    }
-
-    pub fn named(&self, name: &Name) -> Result<&StoreHost> {
-        let found = self.0.iter().find(|host| host.machine == *name);
-        found.ok_or_else(|| invalid!("{CONFIG} has no [[host]] with machine = \"{name}\""))
     }
 
     pub fn with_key(&self, key: PublicKey) -> Option<&StoreHost> {

@@ -410,9 +410,9 @@ pub fn reassignments(
 /// Notes what these orders changed, so that the volumes' next manifests agree with their cells.
 pub fn record<'a>(mesh: &MeshDir, done: impl Iterator<Item = &'a Action>) -> Result<()> {
     let changes = |action: &'a Action| match action {
-        Action::Move { volumes, .. } | Action::SetProgram { volumes, .. } => {
-            Some((volumes, action))
-        }
+        Action::Move { volumes, .. }
+        | Action::SetProgram { volumes, .. }
+        | Action::DestroyNamed(volumes) => Some((volumes, action)),
         _ => None,
     };
     let mut done = done.filter_map(changes).peekable();
@@ -447,6 +447,8 @@ fn after(mut entry: RegisterEntry, action: &Action) -> RegisterEntry {
                 ..RegisterEntry::new(entry.home)
             };
         }
+        // Its stores delete it, so its group has that room again.
+        Action::DestroyNamed(_) => entry.copies = None,
         _ => {}
     }
     entry

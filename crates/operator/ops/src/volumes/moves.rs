@@ -6,6 +6,7 @@ use crate::asking::leader::{Leader, check_level};
 use crate::asking::status::Placement;
 use crate::cell::Cell;
 use crate::policy::{admission, floors};
+use crate::records::register::Register;
 use crate::records::{enrolment, exported};
 use crate::volumes::{correct_register, in_batches, inspect_each, registered, restores};
 use crate::waiting::retry;
@@ -28,15 +29,11 @@ use tallyguard_protocol::status::CellView;
 /// How long a new cell is given to answer, where a move can do without that.
 pub(crate) const BRIEF_TIMEOUT: Duration = Duration::from_secs(2);
 
-const REVIEW_TIMEOUT: Duration = Duration::from_secs(30);
 const PROMPT_MOVE: Duration = Duration::from_millis(50);
 
 /// The orders that bring these volumes to the cell `to`, each with the cell that it is for.
 pub fn drafts(mesh: &MeshDir, names: &[String], to: &Cell) -> Result<Vec<(Cell, Action)>> {
     enrolment::check(&mesh.path, to)?;
-    if registered(mesh, names)?.iter().any(|(_, entry)| entry.copies.is_some()) {
-        check_serves_copies(to, REVIEW_TIMEOUT)?;
-    }
     let (lineage, to) = (to.rules()?.lineage(), destination(to)?);
     in_batches(mesh, names, Some(lineage), |volumes| Action::Move {
         volumes: volumes.to_vec(),
@@ -260,6 +257,11 @@ pub(crate) fn check_as(
     floors::check_move(mesh, &needed, &to, &view)?;
     if is_move {
         check_takes_volumes(&to, &view).context("nothing was moved")?;
+        if let Err(too_old) = check_serves_copies(&to, &view)
+            && may_have_copies(mesh, from.cell(), volumes)?
+        {
+            return Err(too_old.context("nothing was moved"));
+        }
         admission::check_move(mesh, (from.cell(), &here), (&to, &view), timeout)?;
     }
     let objection = if signer.serial < view.signer_floor {
@@ -273,6 +275,15 @@ pub(crate) fn check_as(
         return Ok(());
     };
     Err(invalid!("cell {} {objection}", to.name))
+}
+
+/// Whether any of `volumes` has copies. A move by id names none, and may take any that the cell keeps.
+fn may_have_copies(mesh: &MeshDir, from: &Cell, volumes: &[MovingVolume]) -> Result<bool> {
+    let lineage = from.rules()?.lineage();
+    Ok(Register::read(&mesh.path)?.with_copies()?.iter().any(|it| match volumes {
+        [] => it.home.kept_by == lineage,
+        named => named.iter().any(|volume| volume.name == it.name),
+    }))
 }
 
 /// Programs follow a move to the identity that its order names.

@@ -43,7 +43,7 @@ pub struct RegisterEntry {
     pub security_version: u32,
     /// The serial of the newest key that has signed such a manifest.
     pub signer_serial: u32,
-    /// What was last signed, if it has copies.
+    /// What was last signed, if it has copies and has not been retired.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub copies: Option<SignedCopies>,
     /// The ticket of the `--request` that created it. A shard keeps it beside the entry, which many share.
