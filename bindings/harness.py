@@ -112,8 +112,9 @@ class Mesh:
 
 
 @contextmanager
-def dev_mesh(tallyguard: Path, folder: Path, nodes: int) -> Iterator[Mesh]:
-    dev = Guest([tallyguard, "dev", "--dir", folder / "mesh", "--nodes", str(nodes), "--log=warn"])
+def dev_mesh(tallyguard: Path, folder: Path, nodes: int, *flags: str) -> Iterator[Mesh]:
+    flags = f"--nodes={nodes}", "--log=warn", *flags
+    dev = Guest([tallyguard, "dev", "--dir", folder / "mesh", *flags])
     mesh = Mesh(tallyguard, folder)
     try:
         assert dev.receive().startswith("ready")

@@ -5,7 +5,7 @@
 [The model of copies](copies-model.md) assumes that a program knows its stores, and that a store knows each volume's head. If a host could choose the stores, any two hostile hosts
 could take a volume and destroy it. And a store has no volume of its own, so no session let it ask a cell anything.
 
-Every choice below was made by reasoning. None of the other options was built, and nothing here was timed.
+Every choice below was made by reasoning. None of the other options was built.
 
 ## Where the group is signed
 
@@ -44,6 +44,11 @@ Signing reads the whole register to add up a group's space. A total in the index
 
 The SDK could have read the old directory and sent it to the stores, which is a third kind of disk for one use. But a store already believes no file until it matches the head, and its peers already fetch what they lack.
 So `volume seed` only copies files into a store's directory, outside any enclave. It needs a log of format 4, since earlier digests need the volume's key.
+
+## Finding the launch that serves
+
+A store could tell a load balancer whether its own host's program is the owner. But only the program knows whether it can answer, and its quote already needs the cell's confirmation and no caller's key.
+So the health check is a request for a quote. With the manual's config, HAProxy 2.6 and three hosts on one busy machine, the next call was answered 1.1 s after the owner had been frozen. That was one run.
 
 ## The store's image
 

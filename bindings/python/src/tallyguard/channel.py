@@ -3,20 +3,26 @@
 The program serves with a `Channel`. A client calls `attest` before it sends a secret.
 """
 
+import contextlib
+import functools
 import math
 import os
 import ssl
 import weakref
 from ctypes import POINTER, Structure, c_char_p, c_uint32
+from http.client import HTTPSConnection
 from typing import NamedTuple
+from urllib.parse import urlsplit
 
 from ._library import HANDLE, Bytes, as_c_string, as_unsigned, function, memory_file, releaser
 from ._volume import Volume
 
-__all__ = ["QUOTE_PATH", "AttestedServer", "Channel", "attest"]
+__all__ = ["QUOTE_PATH", "AttestedServer", "AttestedService", "Channel", "attest"]
 
 QUOTE_PATH = "/.well-known/tallyguard/quote/"
 """Answer a GET of any path that starts with this by `Channel.quote`."""
+
+_Path = str | os.PathLike[str]
 
 
 class _Trust(Structure):
@@ -111,3 +117,62 @@ def attest(
     certificate, pin = Bytes(), Bytes()
     _attest(as_c_string(url), trust, as_unsigned(math.ceil(timeout * 1000), 32), certificate, pin)
     return AttestedServer(certificate.take().decode(), pin.take().decode())
+
+
+class AttestedService:
+    """Whichever launch of a program owns its volume and answers at one URL.
+
+    It takes the arguments of `attest`. `caller` is a PEM file with the caller's certificate and
+    key, or a pair of files with one each. Threads may share it.
+    """
+
+    def __init__(
+        self,
+        url: str,
+        authority: _Path,
+        *,
+        program: str,
+        volume: str,
+        caller: _Path | tuple[_Path, _Path] | None = None,
+        lineage: str | None = None,
+        release: str | None = None,
+        min_security_version: int = 0,
+        min_signer_serial: int = 0,
+        timeout: float = 30,
+    ) -> None:
+        self._attest = functools.partial(
+            attest,
+            url,
+            authority,
+            program=program,
+            volume=volume,
+            lineage=lineage,
+            release=release,
+            min_security_version=min_security_version,
+            min_signer_serial=min_signer_serial,
+            timeout=timeout,
+        )
+        self._url, self._caller, self._timeout = url, caller, timeout
+        self._context: ssl.SSLContext | None = None
+
+    def connect(self) -> HTTPSConnection:
+        """An open connection. If another launch answers than last time, it is attested first.
+
+        Raises what `attest` does, or an `OSError` if the connection fails.
+        """
+        if self._context:
+            with contextlib.suppress(ssl.SSLCertVerificationError):
+                return self._open(self._context)
+        context = self._attest().context()
+        if isinstance(self._caller, tuple):
+            context.load_cert_chain(*self._caller)
+        elif self._caller:
+            context.load_cert_chain(self._caller)
+        self._context = context
+        return self._open(context)
+
+    def _open(self, context: ssl.SSLContext) -> HTTPSConnection:
+        server = urlsplit(self._url).netloc
+        connection = HTTPSConnection(server, timeout=self._timeout, context=context)
+        connection.connect()
+        return connection
