@@ -23,6 +23,9 @@ const LABEL: &str = "manifests";
 const DRAFT_SUFFIX: &str = ".draft";
 /// What is copied between two syncs, so that no other volume's sync waits behind much.
 const SPLICE_PIECE: u64 = 1 << 20;
+/// A log is filled with zeros this far ahead, more as it grows. A sync then has no size or extent to record.
+const LEAST_AHEAD: u64 = 48 << 10;
+const MOST_AHEAD: u64 = 1 << 20;
 
 /// The shelf of a real store.
 #[derive(Debug)]
@@ -128,12 +131,7 @@ impl Shelf for DirShelf {
                 return opened()?.read(file, offset, length, is_cold).map(ShelfReply::Bytes);
             }
             VolumeOp::Label(label) => opened()?.label(label)?,
-            VolumeOp::Write { slot, offset, pieces } => {
-                opened()?.write(*slot, *offset, |file| match &pieces[..] {
-                    [piece] => file.write_all_at(piece, *offset),
-                    pieces => file.write_all_at(&pieces.concat(), *offset),
-                })?
-            }
+            VolumeOp::Write { slot, offset, pieces } => opened()?.append(*slot, *offset, pieces)?,
             VolumeOp::Name(draft, file) => opened()?.name(*draft, *file)?,
             VolumeOp::Splice(log, offset) => opened()?.splice(*log, *offset)?,
             VolumeOp::Remove(slots) => opened()?.remove(slots)?,
@@ -215,11 +213,29 @@ impl VolumeShelf {
         Ok(bytes.into())
     }
 
+    fn append(&self, slot: FileSlot, offset: u64, pieces: &[Bytes]) -> io::Result<()> {
+        let bytes = if let [piece] = pieces { piece.clone() } else { pieces.concat().into() };
+        let end = offset + bytes.len() as u64;
+        self.write(slot, offset, |file, length| {
+            file.write_all_at(&bytes, offset)?;
+            // Zeros ahead of large appends would double what is written, and spare few of their syncs.
+            if matches!(slot, FileSlot::Named(_))
+                && end > length
+                && (bytes.len() as u64) < MOST_AHEAD / 4
+            {
+                // They only save time, so a disk with no room for them goes without.
+                _ = file.write_all_at(&vec![0; end.clamp(LEAST_AHEAD, MOST_AHEAD) as usize], end);
+            }
+            Ok(())
+        })
+    }
+
+    /// `write` is given the file and its length.
     fn write(
         &self,
         slot: FileSlot,
         offset: u64,
-        write: impl FnOnce(&File) -> io::Result<()>,
+        write: impl FnOnce(&File, u64) -> io::Result<()>,
     ) -> io::Result<()> {
         let (name, log) =
             (name_of(slot), if let FileSlot::Named(log) = slot { Some(log) } else { None });
@@ -252,7 +268,7 @@ impl VolumeShelf {
             }
             mark.stamp = None;
         }
-        write(&file)?;
+        write(&file, found.len())?;
         log.map_or(Ok(()), |log| self.mark(log, &file))?;
         file.sync_data()?;
         directory.map_or(Ok(()), |it| it.sync())
@@ -274,7 +290,7 @@ impl VolumeShelf {
 
     fn splice(&self, log: FileName, offset: u64) -> io::Result<()> {
         let draft = self.dir.open(&name_of(FileSlot::Fetched))?;
-        self.write(FileSlot::Named(log), offset, |mut file| {
+        self.write(FileSlot::Named(log), offset, |mut file, _| {
             file.seek(SeekFrom::Start(offset))?;
             while io::copy(&mut (&draft).take(SPLICE_PIECE), &mut file)? == SPLICE_PIECE {
                 file.sync_data()?;
