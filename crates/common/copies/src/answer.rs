@@ -117,7 +117,7 @@ pub enum Shortfall {
     Passed,
     /// Its files prove a later ack than the mesh has. It deletes nothing, and gives no receipts.
     Frozen,
-    /// It is a spare that does not stand in.
+    /// It is a spare that does not stand in, or that was asked about an empty volume.
     Spare,
     /// The mesh says that the volume is destroyed, or the store's disk fails.
     Unusable,

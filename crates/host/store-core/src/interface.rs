@@ -116,6 +116,7 @@ pub struct JobTicket(pub(crate) Option<(VolumeId, DiskTask)>);
 pub(crate) enum DiskTask {
     Open,
     Label,
+    NoteSound,
     Look,
     Append(FileName),
     Name(FileName),

@@ -169,6 +169,7 @@ impl MemoryDirectory {
                 self.write(FileSlot::Named(*log), *offset, &[bytes.into()])?;
             }
             VolumeOp::Remove(slots) => self.files.retain(|slot, _| !slots.contains(slot)),
+            VolumeOp::NoteSound(_) => {}
             VolumeOp::Erase => unreachable!("the shelf erases a directory"),
         }
         Ok(ShelfReply::Done)

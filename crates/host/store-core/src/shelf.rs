@@ -59,6 +59,8 @@ pub enum VolumeOp {
     },
     /// Gives a draft a file's name, in place of any such file, and syncs the directory.
     Name(FileSlot, FileName),
+    /// Notes that a segment has matched its hash since the last `Open` or `Look`. It needs no sync.
+    NoteSound(FileName),
     /// Copies the whole fetched draft into a log at this offset as `Write` would, and removes the draft.
     Splice(FileName, u64),
     /// Removes those of the files that exist. It needs no sync.
@@ -98,7 +100,8 @@ pub struct ShelvedFile {
     pub file: FileName,
     /// In bytes.
     pub length: u64,
-    /// Something other than the shelf has changed it since the last look, as far as the shelf can tell.
+    /// Something other than the shelf has changed it since the last look, as far as the shelf can tell. For
+    /// `Open`, that is since a segment was named or noted as sound.
     pub is_touched: bool,
 }
 
@@ -111,7 +114,11 @@ impl ShelfOp {
             VolumeOp::Write { slot: FileSlot::Named(_), offset: 0, .. } => 2,
             VolumeOp::Splice(_, 0) => 2,
             VolumeOp::Write { .. } | VolumeOp::Name(..) | VolumeOp::Splice(..) => 1,
-            VolumeOp::Look | VolumeOp::Read { .. } | VolumeOp::Remove(_) | VolumeOp::Erase => 0,
+            VolumeOp::Look
+            | VolumeOp::Read { .. }
+            | VolumeOp::Remove(_)
+            | VolumeOp::Erase
+            | VolumeOp::NoteSound(_) => 0,
         }
     }
 }

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use rustix::fs::{Advice, AtFlags, Mode, OFlags};
 use rustix::io::Errno;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::num::NonZeroU64;
@@ -15,11 +15,16 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use tallyguard_enclave::Dir;
 use tallyguard_layout::FileName;
 use tallyguard_protocol::ids::VolumeId;
+use tallyguard_protocol::wire::Format;
 use tallyguard_store_core::{
     FileSlot, MAX_LABEL, Shelf, ShelfOp, ShelfReply, ShelvedFile, VolumeOp,
 };
 
 const LABEL: &str = "manifests";
+/// Each segment's stamp when it last matched its hash. To lose it costs only their hashing.
+const CHECKED: &str = "checked";
+const CHECKED_FORMAT: Format = Format::new("list of checked segments", 1);
+const MAX_CHECKED: usize = 8 << 20;
 const DRAFT_SUFFIX: &str = ".draft";
 /// What is copied between two syncs, so that no other volume's sync waits behind much.
 const SPLICE_PIECE: u64 = 1 << 20;
@@ -40,13 +45,14 @@ struct VolumeShelf {
     marks: Mutex<HashMap<FileName, ChangeMark>>,
     /// What the label should hold. It is locked while the label is replaced.
     label: Mutex<Bytes>,
+    checked: Mutex<BTreeMap<FileName, InodeStamp>>,
 }
 
 /// How a file looked when the shelf last changed it or looked at it.
 #[derive(Debug, Clone, Copy, Default)]
 struct ChangeMark {
-    /// Its inode and change time. None while the shelf is changing it.
-    stamp: Option<(u64, i64, i64)>,
+    /// None while the shelf is changing it.
+    stamp: Option<InodeStamp>,
     is_touched: bool,
 }
 
@@ -58,7 +64,10 @@ impl ChangeMark {
     }
 }
 
-fn stamp_of(found: &Metadata) -> (u64, i64, i64) {
+/// A file's inode and change time.
+type InodeStamp = (u64, i64, i64);
+
+fn stamp_of(found: &Metadata) -> InodeStamp {
     (found.ino(), found.ctime(), found.ctime_nsec())
 }
 
@@ -74,10 +83,14 @@ fn name_of(slot: FileSlot) -> String {
     }
 }
 
+fn read_whole(dir: &Dir, name: &str, limit: usize) -> io::Result<Bytes> {
+    let mut bytes = Vec::new();
+    dir.open(name)?.take(limit as u64).read_to_end(&mut bytes)?;
+    Ok(bytes.into())
+}
+
 fn read_label(dir: &Dir) -> io::Result<Bytes> {
-    let mut label = Vec::new();
-    dir.open(LABEL)?.take(MAX_LABEL as u64).read_to_end(&mut label)?;
-    Ok(label.into())
+    read_whole(dir, LABEL, MAX_LABEL)
 }
 
 impl DirShelf {
@@ -103,8 +116,8 @@ impl DirShelf {
             Ok(()) | Err(Errno::EXIST) => parent.sync()?,
             Err(error) => return Err(error.into()),
         }
-        let (dir, marks, label) = (self.subdirectory(&name)?, Mutex::default(), Mutex::default());
-        let shelf = Arc::new(VolumeShelf { dir, marks, label });
+        let (marks, label, checked) = Default::default();
+        let shelf = Arc::new(VolumeShelf { dir: self.subdirectory(&name)?, marks, label, checked });
         lock(&self.volumes).insert(volume, shelf.clone());
         Ok(shelf)
     }
@@ -115,7 +128,7 @@ impl DirShelf {
         let is_ours =
             |name: &&String| FileName::parse(name).is_some() || name.ends_with(DRAFT_SUFFIX);
         dir.list()?.iter().filter(is_ours).try_for_each(|name| dir.remove_if_present(name))?;
-        dir.remove_if_present(LABEL)?;
+        [CHECKED, LABEL].into_iter().try_for_each(|name| dir.remove_if_present(name))?;
         Ok(rustix::fs::unlinkat(&self.root, volume.to_string(), AtFlags::REMOVEDIR)?)
     }
 }
@@ -133,6 +146,7 @@ impl Shelf for DirShelf {
             VolumeOp::Label(label) => opened()?.label(label)?,
             VolumeOp::Write { slot, offset, pieces } => opened()?.append(*slot, *offset, pieces)?,
             VolumeOp::Name(draft, file) => opened()?.name(*draft, *file)?,
+            VolumeOp::NoteSound(file) => opened()?.note_sound(*file)?,
             VolumeOp::Splice(log, offset) => opened()?.splice(*log, *offset)?,
             VolumeOp::Remove(slots) => opened()?.remove(slots)?,
             VolumeOp::Erase => self.erase(*volume)?,
@@ -144,6 +158,8 @@ impl Shelf for DirShelf {
 impl VolumeShelf {
     fn open(&self, label: &Bytes) -> io::Result<Vec<ShelvedFile>> {
         let directory = self.dir.prepare_sync()?;
+        let checked = read_whole(&self.dir, CHECKED, MAX_CHECKED).unwrap_or_default();
+        *lock(&self.checked) = CHECKED_FORMAT.decode(&checked).unwrap_or_default();
         for name in self.dir.list()? {
             if name.ends_with(DRAFT_SUFFIX) {
                 self.dir.remove_if_present(&name)?;
@@ -153,7 +169,9 @@ impl VolumeShelf {
                 file.sync_data()?;
                 rustix::fs::fadvise(&file, 0, None, Advice::DontNeed)?;
                 let stamp = Some(stamp_of(&file.metadata()?));
-                lock(&self.marks).insert(parsed, ChangeMark { stamp, is_touched: false });
+                let is_touched =
+                    parsed.is_segment() && lock(&self.checked).get(&parsed) != stamp.as_ref();
+                lock(&self.marks).insert(parsed, ChangeMark { stamp, is_touched });
             }
         }
         match read_label(&self.dir) {
@@ -285,7 +303,20 @@ impl VolumeShelf {
         lock(&self.marks).remove(&file);
         self.dir.rename(&name_of(draft), &file.to_string())?;
         self.mark(file, &opened)?;
-        directory.sync()
+        directory.sync()?;
+        _ = file.is_segment().then(|| self.note_sound(file));
+        Ok(())
+    }
+
+    fn note_sound(&self, segment: FileName) -> io::Result<()> {
+        let (mut checked, marks) = (lock(&self.checked), lock(&self.marks));
+        checked.extend(marks.get(&segment).and_then(|mark| Some((segment, mark.stamp?))));
+        checked.retain(|file, _| marks.contains_key(file));
+        drop(marks);
+        let draft = format!("{CHECKED}{DRAFT_SUFFIX}");
+        self.dir.remove_if_present(&draft)?;
+        self.dir.create(&draft)?.write_all_at(&CHECKED_FORMAT.encode(&*checked), 0)?;
+        self.dir.rename(&draft, CHECKED)
     }
 
     fn splice(&self, log: FileName, offset: u64) -> io::Result<()> {

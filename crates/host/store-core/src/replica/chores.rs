@@ -24,7 +24,7 @@ const LONGEST_PAUSE_WHILE_LINKED: Duration = Duration::from_secs(1);
 #[derive(Debug)]
 pub(super) enum VolumeChore {
     Scan { log: FileName, index: Box<LogIndex>, ahead: Box<LogScanner> },
-    Check { listed: Listed, check: Box<FileCheck> },
+    Check { listed: Listed, check: Box<FileCheck>, doubt: Option<Doubt> },
     Fetch(Box<Fetch>),
 }
 
@@ -75,6 +75,12 @@ impl Replica {
     pub fn suspect(&mut self, file: FileName) {
         self.files.doubt(|it| it == file, Doubt::Suspected);
         self.may_have_chores = true;
+    }
+
+    /// Whether some file is thought to have changed, and has not been hashed since.
+    pub(super) fn has_suspects(&self) -> bool {
+        matches!(self.chore, Some(VolumeChore::Check { doubt: Some(Doubt::Suspected), .. }))
+            || self.files.iter().any(|it| it.1.doubt == Some(Doubt::Suspected))
     }
 
     pub(super) fn fetch(&mut self) -> Option<&mut Fetch> {
@@ -295,7 +301,12 @@ impl Replica {
             }
             NextChore::Check(listed) => {
                 self.read_for_chore(listed.file, 0, true, around);
-                VolumeChore::Check { listed, check: Box::new(FileCheck::new(self.id, listed)) }
+                let doubt = self.files.change(listed.file).and_then(|it| it.doubt.take());
+                VolumeChore::Check {
+                    listed,
+                    check: Box::new(FileCheck::new(self.id, listed)),
+                    doubt,
+                }
             }
             NextChore::Fetch(target) => {
                 self.mending.tried.insert(round_key(target));
@@ -328,7 +339,7 @@ impl Replica {
                     return self.read_for_chore(log, offset, false, around);
                 }
             }
-            Some(VolumeChore::Check { listed, check }) => {
+            Some(VolumeChore::Check { listed, check, .. }) => {
                 check.feed(bytes);
                 if is_full && check.missing() > 0 {
                     let (file, offset) = (listed.file, listed.length - check.missing());
@@ -339,7 +350,7 @@ impl Replica {
         }
         match self.end_chore(around) {
             Some(VolumeChore::Scan { log, index, .. }) => self.scanned(log, index),
-            Some(VolumeChore::Check { listed, check }) => {
+            Some(VolumeChore::Check { listed, check, .. }) => {
                 self.checked(listed, check.finish().is_ok(), around)
             }
             _ => {}
@@ -364,12 +375,13 @@ impl Replica {
 
     fn checked(&mut self, listed: Listed, is_sound: bool, around: &mut Surroundings) {
         let kept = self.files.change(listed.file).expect("a chore's file is not swept");
-        kept.doubt = None;
         kept.proof = if is_sound { FileProof::Matches(listed) } else { FileProof::Fails(listed) };
         if !is_sound {
             around.totals.damaged_files += 1;
             kept.unread = (listed.file.kind == FileKind::Log).then_some(ScanStart::Beginning);
             (self.may_have_chores, self.whole_at) = (true, None);
+        } else if listed.file.is_segment() && kept.doubt.is_none() {
+            self.submit(DiskTask::NoteSound, VolumeOp::NoteSound(listed.file), around);
         }
     }
 }

@@ -78,10 +78,11 @@ impl KeptFile {
 
 impl Holdings {
     pub fn found(files: Vec<ShelvedFile>) -> Self {
-        let holding = |ShelvedFile { file, length, .. }| {
+        let holding = |ShelvedFile { file, length, is_touched }| {
             let proof = if file.is_segment() { FileProof::Named } else { FileProof::None };
             let unread = (file.kind == FileKind::Log).then_some(ScanStart::Beginning);
-            (file, KeptFile { unread, ..KeptFile::new(length, proof) })
+            let doubt = (is_touched && file.is_segment()).then_some(Doubt::Suspected);
+            (file, KeptFile { unread, doubt, ..KeptFile::new(length, proof) })
         };
         Self { files: files.into_iter().map(holding).collect(), whole: None }
     }

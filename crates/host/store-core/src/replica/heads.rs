@@ -21,6 +21,7 @@ pub(super) struct HeadWatch {
     pub known: Option<KnownHead>,
     /// The last reading was behind what the store held before it asked.
     pub is_frozen: bool,
+    pub is_destroyed: bool,
     /// The last reading was checked against the files that the store has now.
     pub is_checked: bool,
     open: Option<HeadQuestion>,

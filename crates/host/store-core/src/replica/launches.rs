@@ -261,7 +261,13 @@ impl Replica {
             .iter()
             .filter_map(|(link, it)| Some((*link, it.question.filter(is_ready)?)));
         for (link, question) in Vec::from_iter(ready) {
-            let (digest, verdict) = (question.head, self.verdict_on(question.head));
+            let digest = question.head;
+            // Any empty disk could vouch for an empty volume, so only those that would have the evidence may.
+            let verdict =
+                match digest == Digest::EMPTY && !self.manifests.is_home(around.settings.machine) {
+                    true => Err(self.trouble().unwrap_or(Shortfall::Spare)),
+                    false => self.verdict_on(digest),
+                };
             let caller = self.launches.get_mut(&link).expect("it was just seen");
             match verdict {
                 Ok(needs) => {

@@ -2,7 +2,6 @@
 //!
 //! A disk can be wiped or put back under a running store, and an idle volume would never show that.
 
-use super::files::Doubt;
 use super::{DiskTask, Replica};
 use crate::surroundings::Surroundings;
 use crate::wake::NextWake;
@@ -151,10 +150,7 @@ impl Replica {
                 Some(Shortfall::Behind)
             }
             Err(Shortfall::Passed) if !has_a_later => Some(Shortfall::Mending),
-            Ok(_) | Err(Shortfall::Passed) => {
-                let is_suspect = self.files.iter().any(|it| it.1.doubt == Some(Doubt::Suspected));
-                is_suspect.then_some(Shortfall::Mending)
-            }
+            Ok(_) | Err(Shortfall::Passed) => self.has_suspects().then_some(Shortfall::Mending),
             Err(why) => Some(why),
         }
     }

@@ -139,6 +139,10 @@ impl Replica {
         self.reserved.is_some() && !self.departure.has_stopped()
     }
 
+    pub fn is_destroyed(&self) -> bool {
+        self.heads.is_destroyed
+    }
+
     pub fn is_gone(&self) -> bool {
         self.stage == ReplicaStage::Gone
     }
@@ -151,7 +155,11 @@ impl Replica {
         around: &mut Surroundings,
     ) -> Result<(), LinkRefusal> {
         if matches!(self.stage, ReplicaStage::Doomed | ReplicaStage::Erasing) {
-            return Err(LinkRefusal::Destroyed);
+            return Err(if self.is_destroyed() {
+                LinkRefusal::Destroyed
+            } else {
+                LinkRefusal::NotInGroup
+            });
         }
         let (mut manifests, machine) = (self.manifests.clone(), around.settings.machine);
         manifests.add(manifest, is_the_owners);
@@ -271,6 +279,7 @@ impl Replica {
             ReadHead::Refused(_) => return self.heads.take_refusal(around),
             ReadHead::Destroyed => {
                 self.heads.take_refusal(around);
+                self.heads.is_destroyed = true;
                 self.close(LinkRefusal::Destroyed, around);
                 return self.stage = ReplicaStage::Doomed;
             }
@@ -357,6 +366,7 @@ impl Replica {
             (DiskTask::Remove, Ok(_)) => self.is_removing = false,
             // The old label still names the volume, and a full disk must not close it.
             (DiskTask::Label, _) => self.is_labelling = false,
+            (DiskTask::NoteSound, _) => {}
             _ => self.fail(around),
         }
     }
@@ -376,7 +386,9 @@ impl Replica {
         self.submit(DiskTask::Serve { link, id, file, length }, op, around);
     }
 
+    /// A frozen store tells no peer, since one with none of the evidence would then vouch for the lost head.
     pub fn locate(&self, head: Digest) -> Option<Listed> {
+        self.heads.trusted()?;
         self.files.find(head)?.log
     }
 
@@ -439,7 +451,8 @@ impl Replica {
         CopyStatus {
             volume: self.id,
             head,
-            lacks: self.trouble().or_else(|| (!is_whole).then(shortfall)),
+            lacks: (self.trouble().or_else(|| (!is_whole).then(shortfall)))
+                .or(self.has_suspects().then_some(Shortfall::Mending)),
             bytes: self.bytes(),
             space: self.manifests.space(),
             owner: self.launches.values().find(|it| it.is_owner()).map(|it| it.machine),

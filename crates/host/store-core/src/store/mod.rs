@@ -20,6 +20,7 @@ use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::ids::{Digest, PublicKey, VolumeId};
 use tallyguard_protocol::store_link::LinkPeer;
 
+const MAX_DESTROYED: usize = 1 << 14;
 const LABELS_PAUSE: Duration = Duration::from_secs(5);
 
 /// A store, with no socket, disk or clock.
@@ -32,14 +33,16 @@ pub struct StoreCore {
     /// When to read the labels, if that has failed.
     labels_at: Option<Duration>,
     gossip: gossip::GossipTimes,
+    /// Recently erased, so that a launch which redials costs no directory and no reading.
+    destroyed: BTreeSet<VolumeId>,
 }
 
 impl StoreCore {
     /// Starts on whatever the shelf holds. `now` is from any clock that never goes back.
     pub fn new(settings: CoreSettings, now: Duration) -> Self {
         let around = Surroundings::new(settings, now);
-        let (volumes, wakes, gossip) = Default::default();
-        let mut core = Self { around, volumes, wakes, labels_at: Some(now), gossip };
+        let (volumes, wakes, gossip, destroyed) = Default::default();
+        let mut core = Self { around, volumes, wakes, labels_at: Some(now), gossip, destroyed };
         core.handle(now, StoreInput::Tick);
         core
     }
@@ -103,6 +106,10 @@ impl StoreCore {
         let wake_at = volume.advance(&mut self.around);
         if volume.is_gone() {
             self.wakes.remove(&(volume.wake_at, id));
+            if self.destroyed.len() == MAX_DESTROYED {
+                self.destroyed.clear();
+            }
+            self.destroyed.extend(volume.is_destroyed().then_some(id));
             self.volumes.remove(&id);
         } else if wake_at < volume.wake_at {
             // A later time is found at the earlier one, so that a write moves no timer.
@@ -169,6 +176,9 @@ impl StoreCore {
     fn admit(&mut self, manifest: &Arc<CopiedVolume>) -> Result<(), LinkRefusal> {
         if let Some(volume) = self.volumes.get_mut(&manifest.id()) {
             return volume.admit(manifest, false, &mut self.around);
+        }
+        if self.destroyed.contains(&manifest.id()) {
+            return Err(LinkRefusal::Destroyed);
         }
         manifest.group().zone_of(self.around.settings.machine).ok_or(LinkRefusal::NotInGroup)?;
         let mut volume = Box::new(Replica::new(manifest.clone(), &self.around));

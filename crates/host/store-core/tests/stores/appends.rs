@@ -199,6 +199,9 @@ fn a_destroyed_volume_frees_its_files_and_its_room() {
     );
     let link = world.connect(0, other).unwrap();
     assert!(world.is_open(link));
+    let late = LinkPeer::Program(world.launch().peer.into());
+    let link = world.connect(1, late).unwrap();
+    assert_eq!(world.inbox(link), [FromStore::Refused(LinkRefusal::Destroyed)]);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use crate::world::*;
 use tallyguard_copies::{FromStore, Shortfall, ToStore};
+use tallyguard_protocol::record::{Record, VolumeState};
 
 /// The home of each zone, and its spare.
 fn places(world: &World, launch: &TestLaunch) -> ([usize; 3], [usize; 3]) {
@@ -88,6 +89,30 @@ fn old_stores_keep_their_copies_until_a_head_names_the_new_group() {
     let _owner = world.boot();
     world.wait(10 * PERIODS.look);
     assert!(world.has_head(0) && world.has_head(3));
+}
+
+#[test]
+fn spares_do_not_vouch_for_a_head_that_the_homes_know_to_be_behind() {
+    for is_forgotten in [true, false] {
+        let mut world = World::new(6, 0);
+        let first = world.filled();
+        let (old, (homes, spares)) = (world.record(), places(&world, &first));
+        let mut second = world.boot();
+        world.write(&mut second, 3);
+        world.wait(SECOND);
+        world.end(second);
+        let (files, old) = (world.files(homes[1]), Record { owner: None, ..old });
+        world.mesh = if is_forgotten { VolumeState::Unknown } else { VolumeState::Live(old) };
+        world.generation = 1;
+        for store in 0..6 {
+            world.kill(store);
+        }
+        [homes[1], homes[2], spares[1], spares[2]].into_iter().for_each(|it| world.start(it));
+        world.wait(3 * PERIODS.stand_in);
+        assert_eq!(world.fleet.core(spares[1]).unwrap().census().reserved, SPACE);
+        assert!(world.try_to_boot(5 * SECOND).is_err());
+        assert_eq!(world.files(homes[1]), files);
+    }
 }
 
 /// A spare that stands in for a home, which is dead.
