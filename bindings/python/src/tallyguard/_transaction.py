@@ -17,7 +17,14 @@ class _View(ctypes.Structure):
 _get_now = raw_function("tg_tx_get_now", HANDLE, *DATA, POINTER(_View), ERROR)
 _get = raw_function("tg_tx_get", HANDLE, *DATA, POINTER(_View), ERROR, blocks=True)
 _page = raw_function(
-    "tg_tx_scan_page", HANDLE, POINTER(Range), c_size_t, POINTER(Pairs), POINTER(Bytes), ERROR, blocks=True
+    "tg_tx_scan_page",
+    HANDLE,
+    POINTER(Range),
+    c_size_t,
+    POINTER(Pairs),
+    POINTER(Bytes),
+    ERROR,
+    blocks=True,
 )
 _put = raw_function("tg_tx_put", HANDLE, *DATA, *DATA, ERROR)
 _delete = raw_function("tg_tx_delete", HANDLE, *DATA, ERROR)
