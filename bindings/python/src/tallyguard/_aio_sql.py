@@ -134,7 +134,7 @@ class Connection:
         Any other call on this connection first runs it to its end, and keeps its rows in memory.
         """
 
-        def begin() -> Callable[[], "sql.Cursor"]:
+        def begin() -> Callable[[], Any]:
             cursor = self.blocking.execute(sql, parameters)
             if self.blocking.in_transaction:
                 self.blocking.rollback()

@@ -162,7 +162,7 @@ class Volume:
         return items_of(lambda first: self.scan_page(prefix, start=first, end=end), start)
 
     def prefetch(self, keys: Iterable[Data]) -> None:
-        """Reads the blocks of `keys` into the cache, so that a transaction on them waits for no disk."""
+        """Reads `keys` into the cache, so that a transaction on them waits for no disk."""
         lent = [_Key(*sized(key)) for key in keys]
         _prefetch(self._handle, (_Key * len(lent))(*lent), len(lent))
 

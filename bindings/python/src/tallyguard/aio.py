@@ -5,8 +5,8 @@ refuses a write, the method itself raises. So a success vouches for every write 
 returned, even if nobody awaits that one, or its task is cancelled.
 
 Calls that wait together share a sync and a round trip, and none makes the event loop wait for the
-disk or the mesh. The exception is a large volume's transaction, or a batch with conditions, since it
-reads its keys at once. Await `prefetch` for those keys first.
+disk or the mesh. The exception is a large volume's transaction, or a batch with conditions, since
+it reads its keys at once. Await `prefetch` for those keys first.
 """
 
 import asyncio

@@ -39,6 +39,18 @@ pub struct Pending<T, E = Error> {
     refusal: UnseenRefusal,
 }
 
+/// Why a transaction wrote nothing.
+pub(crate) enum WriteFailure<E> {
+    Body(E),
+    Volume(Error),
+}
+
+impl<E> From<Error> for WriteFailure<E> {
+    fn from(error: Error) -> Self {
+        Self::Volume(error)
+    }
+}
+
 impl<T, E: From<Error>> Pending<T, E> {
     /// `stamp` puts the acked counter into the result.
     pub(crate) fn new(
@@ -53,31 +65,32 @@ impl<T, E: From<Error>> Pending<T, E> {
         Self { call, result: Some(result), late: None, stamp, refusal: UnseenRefusal::default() }
     }
 
-    /// Like [`Self::new`]. If the result is an error, `is_declined` says that it is the body's own.
+    /// Like [`Self::new`]. `has_refusal` says that the body met a limit, and so its own error counts as a refusal.
     pub(crate) fn write(
         driver: &Arc<Driver>,
-        taken: Result<(Result<T, E>, Ticket), Error>,
-        is_declined: bool,
+        taken: TakenCall<T, WriteFailure<E>>,
+        has_refusal: bool,
         stamp: fn(&mut T, u64),
     ) -> Self {
-        let is_refused = match &taken {
-            Ok((result, _)) => result.is_err() && !is_declined,
-            Err(error) => !error.is_fatal(),
+        let (is_refused, has_plain_reason) = match &taken {
+            Ok((Ok(_), _)) => (false, false),
+            Ok((Err(WriteFailure::Body(_)), _)) => (has_refusal, false),
+            Ok((Err(WriteFailure::Volume(why)), _)) => {
+                (true, !matches!(why, Error::TooLarge { .. }))
+            }
+            Err(error) => (!error.is_fatal(), true),
         };
         if taken.as_ref().is_ok_and(|(_, ticket)| ticket.changes_volume()) {
             WRITES.set(WRITES.get() + 1);
         }
-        let refusal = UnseenRefusal {
-            refused_by: is_refused.then(|| driver.clone()),
-            is_a_failed_read: false,
+        let error = |failure| match failure {
+            WriteFailure::Body(own) => own,
+            WriteFailure::Volume(why) => E::from(why),
         };
+        let taken = taken.map(|(result, ticket)| (result.map_err(error), ticket));
+        let refusal =
+            UnseenRefusal { refused_by: is_refused.then(|| driver.clone()), has_plain_reason };
         Self { refusal, ..Self::new(driver, taken, stamp) }
-    }
-
-    /// Says whether a transaction's error is that of a block which could not be read.
-    pub(crate) fn after_failed_read(mut self, has_failed: bool) -> Self {
-        self.refusal.is_a_failed_read = has_failed;
-        self
     }
 
     /// Counts a call that the volume has taken as a refused write, whatever its result.
@@ -99,18 +112,15 @@ impl<T, E: From<Error>> Pending<T, E> {
     /// For a caller that cannot leave a refusal to be read later.
     ///
     /// # Errors
-    /// The reason, if the call was turned away or could not read a block. None if its writes passed a limit, since the mesh has
+    /// The reason, if the call was refused. None if its writes passed a limit, since the mesh has
     /// not confirmed the state that the figures come from.
     #[doc(hidden)]
     pub fn unless_refused(mut self) -> Result<Self, Option<E>> {
         let is_refused = self.refusal.refused_by.take().is_some();
         match self.call {
-            None => Err(self.result.take().and_then(Result::err)),
-            Some(_) if is_refused && self.refusal.is_a_failed_read => {
-                Err(self.result.take().and_then(Result::err))
-            }
-            Some(_) if is_refused => Err(None),
-            Some(_) => Ok(self),
+            Some(_) if !is_refused => Ok(self),
+            Some(_) if !self.refusal.has_plain_reason => Err(None),
+            _ => Err(self.result.take().and_then(Result::err)),
         }
     }
 
@@ -194,11 +204,10 @@ impl Pending<u64> {
         taken: Result<Ticket, Error>,
         kind: CallKind,
     ) -> Self {
-        let (taken, stamp) =
-            (taken.map(|ticket| (Ok(0), ticket)), |it: &mut _, counter| *it = counter);
+        let stamp = |it: &mut _, counter| *it = counter;
         match kind {
-            CallKind::Write => Self::write(driver, taken, false, stamp),
-            _ => Self::new(driver, taken, stamp),
+            CallKind::Write => Self::write(driver, taken.map(|it| (Ok(0), it)), false, stamp),
+            _ => Self::new(driver, taken.map(|it| (Ok(0), it)), stamp),
         }
     }
 }

@@ -126,10 +126,6 @@ impl<'a> UnlockedTransaction<'a> {
         self.changes.has_refusal
     }
 
-    pub(crate) fn has_failed(&self) -> bool {
-        self.failure.get().is_some()
-    }
-
     /// Ends as [`crate::instance::Instance::transact`] does for a body that returned `result`.
     pub(crate) fn finish<T, E: From<Error>>(self, result: Result<T, E>) -> TakenCall<T, E> {
         // A write would have to copy each page that is still shared.

@@ -9,8 +9,8 @@ use std::sync::Arc;
 pub(crate) struct UnseenRefusal {
     /// None if the write was not refused, or once the program has been told.
     pub refused_by: Option<Arc<Driver>>,
-    /// The reason tells nothing of the state, so it need not wait for the mesh.
-    pub is_a_failed_read: bool,
+    /// The reason has no figures that come from the state, so it need not wait for the mesh.
+    pub has_plain_reason: bool,
 }
 
 impl Drop for UnseenRefusal {

@@ -45,10 +45,6 @@ impl<'a> View<'a> {
         }
     }
 
-    pub(crate) fn has_failed(&self) -> bool {
-        self.failure.get().is_some()
-    }
-
     fn note(&self, failure: Error) -> Error {
         self.failure.get_or_init(|| failure).clone()
     }

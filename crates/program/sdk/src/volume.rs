@@ -6,6 +6,7 @@ use crate::format::entry::KeyChange;
 use crate::instance::{Booted, CallKind, Instance, Purpose, Ticket};
 use crate::limits::{self, VolumeUsage};
 use crate::lookups::MissThread;
+use crate::pending::WriteFailure;
 use crate::{
     Attestation, Committed, Disk, Ending, Error, KeyRange, Link, Pairs, Pending, Prefetch,
     ScanPage, Transaction, UnlockedTransaction, View, VolumeSnapshot,
@@ -97,16 +98,13 @@ impl Volume {
         &self,
         body: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
     ) -> Pending<Committed<T>, E> {
-        // A body that does not return was left at a failed read.
-        let (mut is_declined, mut has_failed_read) = (false, true);
+        let mut has_refusal = false;
         let taken = self.driver.transact(|tx| {
             let result = body(tx).map(|value| Committed { value, counter: 0 });
-            has_failed_read = tx.has_failed();
-            is_declined = result.is_err() && !tx.has_refusal() && !has_failed_read;
-            result
+            has_refusal = tx.has_refusal();
+            result.map_err(WriteFailure::Body)
         });
-        let stamp = |committed: &mut Committed<T>, counter| committed.counter = counter;
-        Pending::write(&self.driver, taken, is_declined, stamp).after_failed_read(has_failed_read)
+        Pending::write(&self.driver, taken, has_refusal, |it, counter| it.counter = counter)
     }
 
     /// For the SQLite adapter, on whose keys no unlocked transaction depends. So it waits for none:
@@ -145,17 +143,14 @@ impl Volume {
         &self,
         body: impl FnOnce(&mut UnlockedTransaction<'_>) -> Result<T, E>,
     ) -> Pending<Committed<T>, E> {
-        let (mut is_declined, mut has_given_up, mut has_failed_read) = (false, false, false);
+        let (mut has_refusal, mut has_given_up) = (false, false);
         let taken = UnlockedTransaction::begin(&self.driver).and_then(|mut tx| {
             let result = body(&mut tx).map(|value| Committed { value, counter: 0 });
-            has_failed_read = tx.has_failed();
-            is_declined = result.is_err() && !tx.has_refusal() && !has_failed_read;
-            has_given_up = tx.has_dropped_refusal();
-            tx.finish(result)
+            (has_refusal, has_given_up) = (tx.has_refusal(), tx.has_dropped_refusal());
+            tx.finish(result.map_err(WriteFailure::Body))
         });
         let stamp = |committed: &mut Committed<T>, counter| committed.counter = counter;
-        let pending = Pending::write(&self.driver, taken, is_declined, stamp);
-        pending.refused_if(has_given_up).after_failed_read(has_failed_read)
+        Pending::write(&self.driver, taken, has_refusal, stamp).refused_if(has_given_up)
     }
 
     /// Like [`Self::transact`], for a `body` that only reads. In a large volume it blocks only its own thread.
@@ -230,7 +225,8 @@ impl Volume {
         let taken = limits::check_entry(key, value).and_then(|()| {
             self.driver.step_as_writer(|state| state.instance.set(KeyChange { key, value }))
         });
-        let taken = taken.map(|(result, ticket)| (result.map(|()| 0), ticket));
+        let taken = taken
+            .map(|(result, ticket)| (result.map(|()| 0).map_err(WriteFailure::Volume), ticket));
         Pending::write(&self.driver, taken, false, |result, counter| *result = counter)
     }
 

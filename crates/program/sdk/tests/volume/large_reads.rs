@@ -14,7 +14,7 @@ use tallyguard_sdk::protocol::Hash;
 use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
 use tallyguard_sdk::{
     Code, Completion, Disk, DiskOp, Error, FileName, KeyRange, Options, Pairs, ScanPage,
-    SpillLimits, Volume, blocking,
+    SpillLimits, Stall, Volume, blocking,
 };
 
 /// What the disk does to the reads of calls. Those of merges and the scrub always pass.
@@ -23,6 +23,8 @@ struct Reads {
     are_held: bool,
     failure: Option<ErrorKind>,
     begun: usize,
+    /// It says that it has no room, though it takes every write.
+    is_full: bool,
 }
 
 #[derive(Clone, Default)]
@@ -49,6 +51,10 @@ impl Disk for TrickyDisk {
         self.0.submit(op, done);
     }
 
+    fn room(&self) -> u64 {
+        if self.change(|reads| reads.is_full) { 0 } else { u64::MAX }
+    }
+
     fn read_block(
         &self,
         file: FileName,
@@ -66,20 +72,26 @@ impl Disk for TrickyDisk {
     }
 }
 
-fn open(mesh: &MemoryMesh, disk: &TrickyDisk, cache_bytes: usize) -> blocking::Volume {
-    let (timeout, spills) = (Duration::from_secs(600), SpillLimits::scaled_to(8 << 10));
+fn open(
+    mesh: &MemoryMesh,
+    disk: &TrickyDisk,
+    cache_bytes: usize,
+    table_bytes: usize,
+) -> blocking::Volume {
+    let (timeout, spills) = (Duration::from_secs(600), SpillLimits::scaled_to(table_bytes));
     let options = Options { timeout, spills, cache_bytes, ..Options::default() };
     blocking::Volume::open(mesh.launch("v"), disk.clone(), mesh.link(), options).unwrap()
 }
 
 /// A launch with an empty cache, whose keys `a` to `d` are in segments and have the value `old`.
+/// Its own few writes stay in memory.
 fn spilled(cache_bytes: usize) -> (MemoryMesh, TrickyDisk, Volume) {
     let (mesh, disk) = (MemoryMesh::new(0), TrickyDisk::default());
-    let first = open(&mesh, &disk, 0);
+    let first = open(&mesh, &disk, 0, 8 << 10);
     ["a", "b", "c", "d"].iter().for_each(|key| _ = first.put(key, "old").unwrap());
     (0..40).for_each(|key| _ = first.put(format!("z{key}"), [0; 1000]).unwrap());
     first.close().unwrap();
-    let volume = open(&mesh, &disk, cache_bytes).pipelined().clone();
+    let volume = open(&mesh, &disk, cache_bytes, 1 << 20).pipelined().clone();
     (mesh, disk, volume)
 }
 
@@ -101,7 +113,7 @@ fn in_pages(range: &KeyRange, mut page: impl FnMut(KeyRange) -> ScanPage) -> Pai
 fn every_call_agrees_with_a_map_while_the_volume_spills_and_merges() {
     let (mesh, disk, mut random) =
         (MemoryMesh::new(0), TrickyDisk::default(), StdRng::seed_from_u64(1));
-    let (blocking, mut model) = (open(&mesh, &disk, 20_000), BTreeMap::new());
+    let (blocking, mut model) = (open(&mesh, &disk, 20_000, 8 << 10), BTreeMap::new());
     let volume = blocking.pipelined();
     for round in 0..300_u32 {
         let mut key = || format!("{:03}", random.random_range(0..900)).into_bytes();
@@ -232,7 +244,7 @@ fn a_file_that_goes_after_the_calls_confirmation_raises_no_alarm_if_a_successor_
         let reader = scope.spawn(|| volume.read(|view| view.get("a").is_some()).wait());
         disk.wait_for(2);
         volume.usage().wait().unwrap();
-        let _successor = open(&mesh, &TrickyDisk(disk.0.clone(), Arc::default()), 0);
+        let _successor = open(&mesh, &TrickyDisk(disk.0.clone(), Arc::default()), 0, 1 << 20);
         disk.change(|reads| (reads.are_held, reads.failure) = (false, Some(ErrorKind::NotFound)));
         assert_eq!((reader.join().unwrap(), got.wait()), (Err(Error::Fenced), Err(Error::Fenced)));
     });
@@ -275,4 +287,19 @@ fn a_closure_cannot_call_its_volume_and_borrows_a_bounded_amount() {
     );
     let scans = volume.read(|view| (0..times / 39).map(|_| view.scan("z").count()).sum::<usize>());
     assert_eq!(scans.wait().unwrap_err().code(), Code::TooLarge);
+}
+
+#[test]
+fn a_caller_that_cannot_wait_is_told_at_once_of_a_refusal_that_has_no_figures() {
+    let (mesh, disk, volume) = spilled(0);
+    disk.change(|reads| reads.failure = Some(ErrorKind::Other));
+    let unread = volume.transact(|tx| tx.try_get("a").map(drop)).unless_refused();
+    assert_eq!(unread.err().flatten().map(|it| it.code()), Some(Code::Io));
+
+    // A launch merges nothing before its first write, so merges may yet free room.
+    disk.change(|reads| (reads.failure, reads.is_full) = (None, true));
+    volume.close().wait().unwrap();
+    let full = open(&mesh, &disk, 0, 1 << 20);
+    let refused = full.pipelined().transact(|tx| tx.put("e", [1; 3000])).unless_refused();
+    assert_eq!(refused.err(), Some(Some(Error::Unavailable(Stall::MakingRoom))));
 }
