@@ -2,6 +2,7 @@
 
 use crate::Error;
 use crate::format::entry::KeyChange;
+use crate::lent::LentEntries;
 use crate::limits;
 use crate::store::Store;
 use crate::wiped::Wiped;
@@ -56,6 +57,17 @@ impl Changes {
         limits::check_entry(key, value).inspect_err(|_| self.has_refusal = true)?;
         self.writes.insert(key.to_vec(), value.map(|value| Wiped(value.to_vec())));
         Ok(())
+    }
+
+    /// The volume cannot tell that they shrink it, if the old values are on the disk. `read` has those that the
+    /// transaction has read from there.
+    pub fn mark_if_shrinking(&mut self, store: &Store, read: &LentEntries) {
+        let stored_len =
+            |key, value: Option<_>| value.map_or(0, |_| KeyChange { key, value }.encoded_len());
+        let old = |key| store.peek(key).unwrap_or_else(|| read.value_of(key));
+        let removed: usize = self.entries().map(|it| stored_len(it.key, old(it.key))).sum();
+        let added: usize = self.entries().map(|it| stored_len(it.key, it.value)).sum();
+        self.erases |= added < removed;
     }
 
     pub fn put_owned(&mut self, key: &[u8], value: Wiped) -> Result<(), Error> {

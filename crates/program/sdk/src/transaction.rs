@@ -29,7 +29,7 @@ impl<'a> Transaction<'a> {
     ) -> Result<(T, Changes), E> {
         let mut transaction = Self(View::new(store, reader));
         let ended = catch_unwind(AssertUnwindSafe(|| body(&mut transaction)));
-        Ok((transaction.0.outcome(ended)??, transaction.0.changes))
+        Ok((transaction.0.outcome(ended)??, transaction.0.into_changes()))
     }
 
     /// Sets `key` to `value`.

@@ -20,8 +20,9 @@ pub struct UnlockedTransaction<'a> {
     store: Option<Store>,
     changes: Changes,
     has_dropped_refusal: bool,
-    /// The values that were given out, but for those that the store has in memory.
-    lent: Option<Box<LentEntries>>,
+    /// The values that were given out from the disk, and from the body's own writes.
+    read: Option<Box<LentEntries>>,
+    own: Option<Box<LentEntries>>,
     failure: OnceLock<Error>,
     _turn: HeldTurn<'a>,
 }
@@ -36,8 +37,8 @@ fn snapshot<'s>(held: &'s mut Option<Store>, driver: &Driver) -> Result<&'s Stor
 impl<'a> UnlockedTransaction<'a> {
     pub(crate) fn begin(driver: &'a Arc<Driver>) -> Result<Self, Error> {
         let _turn = driver.take_turn()?;
-        let (store, changes, lent, failure) = Default::default();
-        Ok(Self { driver, store, changes, has_dropped_refusal: false, lent, failure, _turn })
+        let (store, changes, read, own, failure) = Default::default();
+        Ok(Self { driver, store, changes, has_dropped_refusal: false, read, own, failure, _turn })
     }
 
     /// The value of `key`, if it has one. Its bytes stay where they are until the body returns.
@@ -50,8 +51,8 @@ impl<'a> UnlockedTransaction<'a> {
         limits::check_entry(key, None)?;
         let noted = |failure| self.failure.get_or_init(|| failure).clone();
         let block;
-        let value = match self.changes.get(key) {
-            Some(written) => written,
+        let (value, lent) = match self.changes.get(key) {
+            Some(written) => (written, &mut self.own),
             None => {
                 let store = snapshot(&mut self.store, self.driver)?;
                 if let Some(value) = store.peek(key) {
@@ -59,13 +60,13 @@ impl<'a> UnlockedTransaction<'a> {
                 }
                 let found = store.runs().find(self.driver.reader_of(store.runs()), key);
                 block = found.map_err(Error::from).map_err(noted)?;
-                block.as_ref().and_then(SortedPage::first).and_then(|entry| entry.value)
+                (block.as_ref().and_then(SortedPage::first).and_then(|it| it.value), &mut self.read)
             }
         };
         if value.is_none() {
             return Ok(None);
         }
-        let lent = self.lent.get_or_insert_default();
+        let lent = lent.get_or_insert_default();
         if let kept = lent.value_of(key)
             && kept == value
         {
@@ -127,7 +128,10 @@ impl<'a> UnlockedTransaction<'a> {
     }
 
     /// Ends as [`crate::instance::Instance::transact`] does for a body that returned `result`.
-    pub(crate) fn finish<T, E: From<Error>>(self, result: Result<T, E>) -> TakenCall<T, E> {
+    pub(crate) fn finish<T, E: From<Error>>(mut self, result: Result<T, E>) -> TakenCall<T, E> {
+        if let Some((store, read)) = self.store.as_ref().zip(self.read.as_ref()) {
+            self.changes.mark_if_shrinking(store, read);
+        }
         // A write would have to copy each page that is still shared.
         drop(self.store);
         let result = self.failure.into_inner().map_or(result, |failure| Err(failure.into()));

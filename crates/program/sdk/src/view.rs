@@ -45,6 +45,11 @@ impl<'a> View<'a> {
         }
     }
 
+    pub(crate) fn into_changes(mut self) -> Changes {
+        self.lent.get().iter().for_each(|read| self.changes.mark_if_shrinking(self.store, read));
+        self.changes
+    }
+
     fn note(&self, failure: Error) -> Error {
         self.failure.get_or_init(|| failure).clone()
     }

@@ -45,14 +45,13 @@ mod review;
 mod session;
 mod settings;
 mod storage;
-mod stream;
 mod text;
 mod typed;
 mod value;
 mod whole;
 
 pub use closure::{Closure, transact};
-pub use connection::{Connection, Outside};
+pub use connection::{Connection, MoreRows, Outside, Streamed};
 pub use error::{Error, OptionalExtension, Result, SqlError, SqlErrorKind};
 pub use functions::{Aggregate, CallbackResult, Collation, Function, NewAggregate, Scalar};
 pub use gate::Withheld;
@@ -60,7 +59,6 @@ pub use options::ConnectionOptions;
 pub use raw::{is_complete, real_to_text, sqlite_version};
 #[doc(hidden)]
 pub use settings::SettingsRule;
-pub use stream::{MoreRows, Streamed};
 pub use text::{StatementKind, parameter_names};
 pub use typed::*;
 pub use value::{BlobPlace, Column, Output, Value, ValueRef, Values};

@@ -303,3 +303,19 @@ fn a_caller_that_cannot_wait_is_told_at_once_of_a_refusal_that_has_no_figures() 
     let refused = full.pipelined().transact(|tx| tx.put("e", [1; 3000])).unless_refused();
     assert_eq!(refused.err(), Some(Some(Error::Unavailable(Stall::MakingRoom))));
 }
+
+#[test]
+fn a_full_disk_takes_a_write_that_shrinks_a_value_which_it_has_read() {
+    let (mesh, disk, volume) = spilled(0);
+    volume.close().wait().unwrap();
+    disk.change(|reads| reads.is_full = true);
+    let full = open(&mesh, &disk, 0, 1 << 20).pipelined().clone();
+    let grown = full.transact(|tx| tx.put("a", [tx.get("a").unwrap(), b"er"].concat()));
+    assert!(grown.wait().is_err());
+    let locked = full.transact(|tx| tx.put("z0", [tx.get("z0").unwrap()[0]]));
+    let unlocked = full.transact_unlocked(|tx| {
+        let first = tx.get("z1")?.unwrap()[0];
+        tx.put("z1", [first])
+    });
+    assert_eq!((locked.wait().err(), unlocked.wait().err()), (None, None));
+}

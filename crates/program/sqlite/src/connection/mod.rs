@@ -1,7 +1,10 @@
 //! A connection, and the calls that every language makes on it.
 
 mod call;
+mod stream;
 mod together;
+
+pub use stream::{MoreRows, Streamed};
 
 use crate::access::SharedConnection;
 use crate::functions::{Collation, Function};
@@ -14,8 +17,8 @@ use crate::storage::Hold;
 use crate::text::StatementKind;
 use crate::whole::flush_words;
 use crate::{
-    BlobPlace, ChangeCounts, ConnectionOptions, Error, MoreRows, Output, Result, SqlErrorKind,
-    Streamed, ValueRef, Values,
+    BlobPlace, ChangeCounts, ConnectionOptions, Error, Output, Result, SqlErrorKind, ValueRef,
+    Values,
 };
 use call::Plan;
 use std::sync::Arc;
