@@ -12,7 +12,7 @@ use tallyguard_protocol::manifest::SignedManifest;
 use tallyguard_protocol::wire::Format;
 
 const LABEL: Format = Format::new("store label", 1);
-/// The head's group, and the latest of those that no head has named yet.
+/// The head's group, and some that no head has named yet.
 const MAX_GROUPS: usize = 4;
 /// The longest label that is read.
 pub const MAX_LABEL: usize = 1 << 20;
@@ -21,6 +21,8 @@ pub const MAX_LABEL: usize = 1 << 20;
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) struct KnownManifests {
     manifests: Vec<Arc<CopiedVolume>>,
+    /// The store's own.
+    machine: PublicKey,
     /// The group of the last head that was verified.
     pub settled: Option<GroupId>,
 }
@@ -33,8 +35,8 @@ pub fn manifests_in(label: &[u8], authority: &Authority) -> Vec<CopiedVolume> {
 }
 
 impl KnownManifests {
-    pub fn new(manifest: Arc<CopiedVolume>) -> Self {
-        Self { manifests: vec![manifest], settled: None }
+    pub fn new(manifest: Arc<CopiedVolume>, machine: PublicKey) -> Self {
+        Self { manifests: vec![manifest], machine, settled: None }
     }
 
     pub fn latest(&self) -> &Arc<CopiedVolume> {
@@ -55,6 +57,14 @@ impl KnownManifests {
     pub fn add(&mut self, manifest: &Arc<CopiedVolume>, is_the_owners: bool) {
         let group = manifest.group_id();
         if self.lacks(group) {
+            if self.manifests.len() == MAX_GROUPS {
+                // Until a head has named one, any of them may be the true one.
+                let is_spare = |it: &Arc<CopiedVolume>| {
+                    self.settled.is_some_and(|head| it.group_id().hash != head.hash)
+                };
+                let Some(at) = self.manifests.iter().rposition(is_spare) else { return };
+                self.manifests.remove(at);
+            }
             self.manifests.push(manifest.clone());
         } else if let Some(old) =
             self.manifests.iter_mut().find(|it| it.group_id().hash == group.hash)
@@ -63,23 +73,33 @@ impl KnownManifests {
             *old = manifest.clone();
         }
         self.manifests.sort_by_key(|it| it.group_id());
-        if self.manifests.len() > MAX_GROUPS {
-            self.manifests.remove(1);
-        }
+        self.forget_old_groups();
     }
 
-    /// Forgets the groups that can never follow a head's, unless that leaves none. It says whether it did.
+    /// Takes the group of a head. It says whether that has made it forget a manifest.
     pub fn settle(&mut self, group: Option<GroupId>) -> bool {
-        if group == self.settled {
-            return false;
-        }
-        self.settled = group;
-        let (count, is_live) =
-            (self.manifests.len(), |it: &Arc<CopiedVolume>| it.group_id().may_replace(group));
-        if self.manifests.iter().any(is_live) {
+        std::mem::replace(&mut self.settled, group) != group && self.forget_old_groups()
+    }
+
+    /// Forgets the groups that can never follow the head's, unless only they say why this store has the volume.
+    fn forget_old_groups(&mut self) -> bool {
+        let (count, settled) = (self.manifests.len(), self.settled);
+        let is_live = |it: &Arc<CopiedVolume>| it.group_id().may_replace(settled);
+        if self.manifests.iter().any(|it| is_live(it) && it.group().zone_of(self.machine).is_some())
+        {
             self.manifests.retain(is_live);
         }
         self.manifests.len() < count
+    }
+
+    /// Whether the latest group's homes span two zones of every group, so that an honest store is among them
+    /// even if a leaked key has signed that group.
+    pub fn trusts_the_homes(&self) -> bool {
+        let homes = self.latest().homes();
+        let zones = |it: &Arc<CopiedVolume>| {
+            BTreeSet::from_iter(homes.iter().filter_map(|home| it.group().zone_of(*home)))
+        };
+        self.manifests.iter().all(|it| zones(it).len() >= 2)
     }
 
     pub fn space(&self) -> u64 {

@@ -18,6 +18,8 @@ pub(crate) struct Surroundings {
     pub totals: StoreTotals,
     /// The sum of the quotas of the volumes that the store keeps.
     pub reserved: u64,
+    /// A manifest with a lower serial may be a retired key's.
+    pub signer_serial: u32,
     links: BTreeMap<LinkNumber, CallerLink>,
     /// A volume has lost files, so others may have too.
     pub doubts_the_disk: bool,
@@ -49,6 +51,7 @@ impl Surroundings {
             turns: ChoreTurns::default(),
             totals: StoreTotals::default(),
             reserved: 0,
+            signer_serial: 0,
             links: BTreeMap::new(),
             doubts_the_disk: false,
             last_number: 0,

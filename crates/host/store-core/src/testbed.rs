@@ -151,6 +151,11 @@ impl StoreFleet {
         self.stores[store].core.as_ref()
     }
 
+    /// See [`StoreCore::set_signer_serial`]. It lasts until the store is killed.
+    pub fn set_signer_serial(&mut self, store: usize, serial: u32) {
+        self.stores[store].core.iter_mut().for_each(|core| core.set_signer_serial(serial));
+    }
+
     /// Its disk, which may be wiped or damaged at any time.
     pub fn shelf(&self, store: usize) -> &MemoryShelf {
         &self.stores[store].shelf

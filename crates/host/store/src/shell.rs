@@ -72,8 +72,10 @@ impl StoreShell {
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
         let mail = ShellMail::new(poll.registry(), MAIL)?;
         let reader = HeadReader::new(credentials.clone(), &Secret::random());
+        let mut core = StoreCore::new(core, Duration::ZERO);
+        core.set_signer_serial(credentials.identity().signer_serial);
         Ok(Self {
-            core: StoreCore::new(core, Duration::ZERO),
+            core,
             credentials,
             addresses: settings.stores.clone(),
             poll,

@@ -132,17 +132,17 @@ impl Holdings {
         indexes.for_each(|index| index.forget_before(counter));
     }
 
-    /// The only log here that can have the record of `digest`.
-    pub fn log_of(&self, digest: Digest) -> Option<&KeptFile> {
+    /// The logs that start at or before `digest`, the last first. Only a stray file can precede the right one.
+    pub fn logs_before(&self, digest: Digest) -> impl Iterator<Item = &KeptFile> {
         let last = FileName { counter: counter_of(digest), kind: FileKind::Log };
-        self.files.range(..=last).rev().find(|it| it.0.kind == FileKind::Log).map(|it| it.1)
+        self.files.range(..=last).rev().filter(|it| it.0.kind == FileKind::Log).map(|it| it.1)
     }
 
     /// What `digest` needs, if its record is here. That much is proved by the digest itself.
     pub fn find(&self, digest: Digest) -> Option<Needs> {
         match digest {
             Digest::EMPTY => Some(Needs::default()),
-            _ => self.log_of(digest)?.usable_index()?.find(digest),
+            _ => self.logs_before(digest).find_map(|it| it.usable_index()?.find(digest)),
         }
     }
 

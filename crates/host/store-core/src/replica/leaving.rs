@@ -93,7 +93,7 @@ impl Replica {
 
     fn poll_homes(&self, head: Digest, around: &mut Surroundings) -> HomesPoll {
         let (id, volume, homes) = (around.number(), self.id, self.manifests.latest().homes());
-        if homes.iter().all(|it| around.peers.is_up(*it)) {
+        if self.manifests.trusts_the_homes() && homes.iter().all(|it| around.peers.is_up(*it)) {
             homes
                 .iter()
                 .for_each(|home| around.tell_peer(*home, ToStore::AskCover { id, volume, head }));
@@ -120,6 +120,7 @@ impl Replica {
             &mut self.departure.stage
             && poll.id == id
             && is_reached
+            && self.manifests.trusts_the_homes()
             && cover.group.hash == self.manifests.latest().group_id().hash
         {
             poll.silent.retain(|it| *it != home);

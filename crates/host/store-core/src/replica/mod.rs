@@ -106,7 +106,7 @@ impl Replica {
         looks.due_at = around.some_time_within(periods.look, id);
         Self {
             id,
-            manifests: KnownManifests::new(manifest),
+            manifests: KnownManifests::new(manifest, around.settings.machine),
             is_label_old: false,
             is_labelling: false,
             reserved: None,
@@ -433,7 +433,7 @@ impl Replica {
     }
 
     fn shortfall(&self, head: Digest) -> Shortfall {
-        let index = self.files.log_of(head).and_then(|it| it.index.as_ref());
+        let index = self.files.logs_before(head).next().and_then(|it| it.index.as_ref());
         match index {
             _ if !self.mending.is_stuck => Shortfall::Mending,
             _ if self.files.len() == 0 => Shortfall::Nothing,

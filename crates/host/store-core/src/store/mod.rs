@@ -47,6 +47,12 @@ impl StoreCore {
         core
     }
 
+    /// Tells it the serial of the key that signed the store itself. An older key may be retired, so its manifests
+    /// then add no group and no space to a known volume, unless the mesh names their launch as the owner.
+    pub fn set_signer_serial(&mut self, serial: u32) {
+        self.around.signer_serial = serial;
+    }
+
     /// The next thing to do. Take them all after each call that changes the core.
     pub fn next_output(&mut self) -> Option<StoreOutput> {
         self.around.outputs.pop_front()
@@ -161,21 +167,27 @@ impl StoreCore {
             self.around.totals.disk_failures += 1;
             return self.labels_at = Some(self.around.now + LABELS_PAUSE);
         };
-        // What is on the disk is kept even if the capacity has shrunk since.
+        // What is on the disk is kept even if the capacity has shrunk since, or the signing key has changed.
         let capacity = std::mem::replace(&mut self.around.settings.capacity, u64::MAX);
+        let serial = std::mem::take(&mut self.around.signer_serial);
         for label in labels {
             for manifest in manifests_in(&label, &self.around.settings.authority) {
                 _ = self.admit(&Arc::new(manifest));
             }
         }
-        self.around.settings.capacity = capacity;
+        (self.around.settings.capacity, self.around.signer_serial) = (capacity, serial);
         self.with_each(|_| {});
     }
 
     /// Whoever calls this must then let the volume act.
     fn admit(&mut self, manifest: &Arc<CopiedVolume>) -> Result<(), LinkRefusal> {
         if let Some(volume) = self.volumes.get_mut(&manifest.id()) {
-            return volume.admit(manifest, false, &mut self.around);
+            let may_be_retired = manifest.group_id().signer_serial < self.around.signer_serial;
+            return if may_be_retired {
+                Ok(())
+            } else {
+                volume.admit(manifest, false, &mut self.around)
+            };
         }
         if self.destroyed.contains(&manifest.id()) {
             return Err(LinkRefusal::Destroyed);

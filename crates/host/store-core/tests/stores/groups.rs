@@ -2,7 +2,9 @@
 
 use crate::world::*;
 use tallyguard_copies::{FromStore, Shortfall, ToStore};
-use tallyguard_protocol::record::{Record, VolumeState};
+use tallyguard_protocol::record::{Command, Record, VolumeState};
+use tallyguard_protocol::store_link::{LinkPeer, StorePeer};
+use tallyguard_store_core::{Shelf, ShelfOp, ShelfReply};
 
 /// The home of each zone, and its spare.
 fn places(world: &World, launch: &TestLaunch) -> ([usize; 3], [usize; 3]) {
@@ -50,33 +52,36 @@ fn a_spare_stands_in_for_an_idle_volumes_silent_home() {
 
 #[test]
 fn a_new_groups_stores_copy_the_volume_before_the_claim() {
-    let mut world = World::new(5, 0);
+    let mut world = World::new(4, 0);
     world.group = (vec![0, 1, 2], 1);
     let owner = world.filled();
     world.end(owner);
-    world.group = (vec![3, 4, 2], 2);
+    world.group = (vec![3, 1, 2], 2);
+    world.kill(1);
     let mut owner = world.boot();
     world.write(&mut owner, 2);
-    assert!(world.mends(3, SECOND) && world.mends(4, SECOND));
+    world.start(1);
+    assert!(world.mends(3, SECOND) && world.mends(1, 2 * SECOND));
 
-    // The dropped machines are served no more.
+    // The dropped machine is served no more.
     world.beat(&mut owner);
     let (machine, launch) = (world.bed.machine(0).key.public(), owner.peer.launch);
-    let dropped = tallyguard_protocol::store_link::StorePeer { machine, launch };
+    let dropped = StorePeer { machine, launch };
     let (volume, head) = (world.volume, world.head());
-    let answer = world.call(
-        2,
-        tallyguard_protocol::store_link::LinkPeer::Store(dropped),
-        ToStore::Locate { volume, head },
-    );
+    let answer = world.call(2, LinkPeer::Store(dropped), ToStore::Locate { volume, head });
     assert_eq!(answer, FromStore::Located { volume, head, log: None });
 
-    // They learn of that, and give up their copies.
-    world.wait(3 * PERIODS.look);
-    for dropped in [0, 1] {
-        let census = world.fleet.core(dropped).unwrap().census();
-        assert_eq!((world.fleet.shelf(dropped).bytes(), census.reserved, census.spare), (0, 0, 0));
-    }
+    // It learns of that, and gives up its copy.
+    world.wait(PERIODS.look + SECOND);
+    world.kill(0);
+    world.start(0);
+    world.wait(2 * PERIODS.look);
+    assert!(
+        !world.mends(0, 10 * PERIODS.look),
+        "a store that knew only the old group has brought it back"
+    );
+    let census = world.fleet.core(0).unwrap().census();
+    assert_eq!((world.fleet.shelf(0).bytes(), census.reserved, census.spare), (0, 0, 0));
 }
 
 #[test]
@@ -113,6 +118,48 @@ fn spares_do_not_vouch_for_a_head_that_the_homes_know_to_be_behind() {
         assert!(world.try_to_boot(5 * SECOND).is_err());
         assert_eq!(world.files(homes[1]), files);
     }
+}
+
+/// Stores 3 to 5 stand for one hostile zone's, which say whatever makes the others leave.
+#[test]
+fn a_store_does_not_leave_on_the_word_of_strangers_alone() {
+    let mut world = World::new(6, 0);
+    world.group = (vec![0, 1, 2], 1);
+    let owner = world.filled();
+    let (true_head, copy) = (world.head(), world.fleet.shelf(0).snapshot());
+    world.end(owner);
+    world.group = (vec![3, 4, 5], 2);
+    (0..6).for_each(|store| _ = world.sabotage(store));
+    (3..6).for_each(|store| world.fleet.shelf(store).restore(&copy));
+    let mut owner = world.boot();
+    world.write(&mut owner, 1);
+    world.beat(&mut owner);
+    // One of them passes the manifest on, as a peer may.
+    let Ok(ShelfReply::Labels(labels)) = world.fleet.shelf(3).run(&ShelfOp::Labels) else {
+        panic!()
+    };
+    let peer = StorePeer { machine: world.bed.machine(3).key.public(), launch: owner.peer.launch };
+    let link = world.connect(0, LinkPeer::Store(peer)).unwrap();
+    world.send(0, link, ToStore::Introduce { warrant: labels[0].clone(), is_needed: false });
+    world.wait(10 * PERIODS.look);
+    assert!(world.fleet.shelf(0).verify(world.volume, true_head).is_ok());
+}
+
+#[test]
+fn a_key_older_than_the_stores_own_raises_no_quota_unless_the_mesh_accepts_its_launch() {
+    let mut world = World::new(3, 0);
+    let mut launch = world.filled();
+    world.fleet.set_signer_serial(0, launch.peer.volume.group_id().signer_serial + 1);
+    let reserved = |world: &World| [0, 1].map(|it| world.fleet.core(it).unwrap().census().reserved);
+    launch.peer = world.manifest("volume", 0, 2 * SPACE);
+    (launch.links, launch.epoch) = (vec![None; 3], None);
+    world.redial(&mut launch, &[]);
+    assert_eq!(reserved(&world), [SPACE, 2 * SPACE]);
+    let Record { epoch, digest, .. } = world.record();
+    world.command(&launch, Command::Claim { epoch, digest });
+    world.tell_all(&launch, ToStore::Claimed { epoch: world.record().epoch });
+    world.wait(SECOND);
+    assert_eq!(reserved(&world), [2 * SPACE; 2]);
 }
 
 /// A spare that stands in for a home, which is dead.

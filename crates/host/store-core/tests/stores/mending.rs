@@ -2,7 +2,8 @@
 
 use crate::world::*;
 use tallyguard_copies::{FromStore, Shortfall, ToStore};
-use tallyguard_layout::FileKind;
+use tallyguard_layout::{FileKind, FileName};
+use tallyguard_store_core::{FileSlot, Shelf, ShelfOp, VolumeOp};
 
 #[test]
 fn an_empty_store_learns_and_fetches_an_idle_volume() {
@@ -111,6 +112,20 @@ fn rot_in_a_record_past_the_head_is_not_taken_for_lost_writes() {
         assert_eq!(world.count(0), None, "at {offset}");
         world.sabotage(0).flip(volume, file, offset);
     }
+}
+
+#[test]
+fn a_stray_log_does_not_hide_the_head() {
+    let mut world = World::new(3, 0);
+    let _owner = world.filled();
+    let log = world.needs().log.unwrap().file;
+    let slot = FileSlot::Named(FileName { counter: log.counter + 1, ..log });
+    let write = VolumeOp::Write { slot, offset: 0, pieces: vec!["junk".into()] };
+    let volume = world.volume;
+    world.sabotage(0).run(&ShelfOp::On(volume, write)).unwrap();
+    world.count(0);
+    world.wait(SECOND);
+    assert_eq!(world.count(0), None);
 }
 
 #[test]
