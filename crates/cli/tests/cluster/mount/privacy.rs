@@ -59,7 +59,7 @@ fn neither_the_hosts_user_nor_its_disk_nor_its_logs_have_the_plain_text() {
 
 #[test]
 fn the_program_has_only_its_pack_and_nothing_of_its_hosts() {
-    if !can_mount_with(&[]) {
+    if !can_mount_with(&["perl"]) {
         return;
     }
     let mesh = Dev::start(&["--nodes=3"]);
@@ -81,17 +81,29 @@ fn the_program_has_only_its_pack_and_nothing_of_its_hosts() {
         try 'ignore a signal' '[ "$(trap)" ]'
         try 'dump core' 'ulimit -c 8'
         try 'make a namespace' 'unshare --user /usr/bin/cat /dev/null'
+        try 'clone one' "perl -e 'exit(syscall({clone}, {new_user}, 0, 0, 0, 0) < 0)'"
+        try 'clone at all' "perl -e 'exit(syscall({clone}, {plain}, 0, 0, 0, 0) < 0)'"
+        try 'have a keyring' "perl -e 'exit(syscall({keyctl}, 0, -2, 1) < 0)'"
         cd /proc/self/fd && echo *"#,
         port = outside.local_addr().unwrap().port(),
         test = std::process::id(),
+        clone = libc::SYS_clone,
+        keyctl = libc::SYS_keyctl,
+        new_user = libc::CLONE_NEWUSER | libc::SIGCHLD,
+        plain = libc::SIGCHLD,
     );
-    let shell = shell_on(&mesh, &mesh.scratch("disk"), &["cat", "chmod", "unshare"], &script);
+    let shell =
+        shell_on(&mesh, &mesh.scratch("disk"), &["cat", "chmod", "perl", "unshare"], &script);
     let mut limited = tallyguard_platform::tied_command("bash");
     limited.args(["-c", r#"ulimit -f 999999; exec "$@""#, "limited"]).env("HOSTS_OWN", "1");
     let said =
         run(limited.arg(shell.get_program()).args(shell.get_args()).arg(&config)).ok().stderr;
     let allowed = Vec::from_iter(said.lines().filter_map(|line| line.strip_suffix(": yes")));
-    assert_eq!((allowed, said.matches(": no\n").count()), (vec!["write /tmp"], 11), "{said}");
+    assert_eq!(
+        (allowed, said.matches(": no\n").count()),
+        (vec!["write /tmp", "clone at all"], 13),
+        "{said}"
+    );
     // The fourth is the listing's own.
     assert!(said.contains("packed\n") && said.contains("\n0 1 2 3\n"), "{said}");
 }
