@@ -28,8 +28,8 @@ So the library uses two calls that the SDK hides from its documentation, `unless
 | The first process lends the gate a socket | The gate joins the network namespace | The enclave needs no right, and keeps its way to the agent. |
 | Output is a record in the volume | A file in the directory | `initdb` refuses a directory that is not empty, and a file would grow for ever. |
 
-A tester found by reading that root gave the new root to that user before the folders in it. The first process could then have led the next `chown` through a link.
-The same tester found that the filter refused `unshare`, but not `clone`.
+Reading the code afterwards showed that root gave the new root to that user before the folders in it. The first process could then have led the next `chown` through a link.
+It also showed that the filter refused `unshare`, but not `clone`.
 
 ## The gate
 
