@@ -62,7 +62,7 @@ though the put's figure includes a shell and two pipes.
 a round that includes others' writes, at 1.4 ms or more. With the commit's own sync that is 8.4 ms before any work. Rollbaccine's 19% has no gate.
 
 **Redis is one thread that either works or waits for its sync.** Its clients are spread over its queue, its sync and the gate, so a sync serves only some of them.
-We guessed that the gate's many confirmations delayed its syncs. Commit 0a8da7b8, on the branch `mount-trial`, limited them. The guess was wrong, so it was not kept.
+We guessed that the gate's many confirmations delayed its syncs. The commit "Try limits on the gate's rounds, and other counts of threads" limited them. The guess was wrong, so it was not kept.
 That build had no link-time optimization, and the plain disk gave 62,266 and 66,166.
 
 | Confirmations under way | Threads in the gate, and in the proxy | `SET` | `GET` |
@@ -79,7 +79,7 @@ With the gate, `fsync` could return at once and no client would know, which shou
 ### Why the prototype's reads lost 40%
 
 Most likely they were writes. It ran `pgbench -S` straight after `-N`, on more data than `shared_buffers` holds. Such reads evict changed pages, and change more by setting
-hint bits, and each eviction is a write that waits for the file server. One run at the prototype's scale of 20, at 0a8da7b8, shows it. The prototype itself was not run again.
+hint bits, and each eviction is a write that waits for the file server. One run at the prototype's scale of 20, at that commit, shows it. The prototype itself was not run again.
 
 | `pgbench -S`, a second | Plain | Mounted, inside |
 |---|---|---|
@@ -93,7 +93,14 @@ merge, but that cause was not measured apart. In the same run `-N` gave 8,807 pl
 
 `scripts/bench-mount TALLYGUARD failover` kills PostgreSQL's launch and its host's store under `pgbench`, and deletes that store's files. A standby on another host then takes over.
 
-FAILOVER
+| Database | Machine | Load | Takeover | Ready | Commits answered, and found | `pg_amcheck` |
+|---|---|---|---|---|---|---|
+| 157 MB | Crowded, with a debug build and files in memory | 13 s | 1.2 s | 16 s | 7,197 and 7,201 | Passed |
+| 1,054 MB | The same | 90 s | 1.2 s | 114 s | 3,199 and 3,201 | Passed |
+| 5 GB | Quiet, with all three stores on one disk | Not done in 450 s | | | | |
+
+Each is one run. At 1 GB the file server's memory peaked at 424 MiB. The load slowed to a quarter after about 500 MB, with no thread near a full core, so the volume's pacing probably bounds it.
+The script now halves the load's writes with `wal_level=minimal`, and makes a checkpoint after it. Without one, the recovery replayed much of the load.
 
 The first recovery took 15 s, probably because PostgreSQL syncs each of its thousand files in turn. The manual's recipe now skips that.
 
