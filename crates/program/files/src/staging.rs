@@ -27,13 +27,11 @@ pub struct CommitPace {
     pub bytes: usize,
     /// How many blocks one step of removing a file deletes.
     pub blocks_in_a_step: usize,
-    /// With nothing to write, no round begins while this many are under way.
-    pub rounds: usize,
 }
 
 impl Default for CommitPace {
     fn default() -> Self {
-        Self { interval: Duration::from_millis(100), bytes: 1 << 20, blocks_in_a_step: 256, rounds: 2 }
+        Self { interval: Duration::from_millis(100), bytes: 1 << 20, blocks_in_a_step: 256 }
     }
 }
 
@@ -55,7 +53,6 @@ pub(crate) struct Staging {
 struct CommitDemand {
     waiters: Vec<AfterAck>,
     staged_bytes: usize,
-    rounds: usize,
     ended: Option<Error>,
 }
 
@@ -79,7 +76,7 @@ impl Acks {
         demand.waiters.push(Box::new(then));
         if demand.ended.is_some() {
             std::mem::forget(demand.waiters.pop());
-        } else if demand.staged_bytes > 0 || demand.rounds < self.0.pace.rounds {
+        } else if demand.waiters.len() == 1 {
             drop(demand);
             self.0.wanted.notify_one();
         }
@@ -165,9 +162,7 @@ impl Staging {
 
     fn commit_for_ever(&self, rounds: &Sender<CommitRound>) -> Result<(), Error> {
         let is_idle = |it: &mut CommitDemand| {
-            let may_begin = it.staged_bytes > 0 || it.rounds < self.pace.rounds;
-            let is_due = !it.waiters.is_empty() && may_begin || it.staged_bytes >= self.pace.bytes;
-            !is_due && it.ended.is_none()
+            it.waiters.is_empty() && it.staged_bytes < self.pace.bytes && it.ended.is_none()
         };
         loop {
             let waited = self.wanted.wait_timeout_while(self.demand(), self.pace.interval, is_idle);
@@ -178,7 +173,6 @@ impl Staging {
             }
             // They are taken first, so the commit holds all that came before each of them.
             let waiters = UnansweredWaiters(std::mem::take(&mut demand.waiters));
-            demand.rounds += 1;
             drop(demand);
             let call = self.persisting(|| self.commit())?;
             rounds.send(CommitRound { call, waiters }).map_err(|_| Error::Closed)?;
@@ -211,8 +205,6 @@ impl Staging {
                 Err(why) if is_passing(&why) => self.confirm()?,
                 outcome => drop(outcome?),
             }
-            self.demand().rounds -= 1;
-            self.wanted.notify_one();
             waiters.0.drain(..).for_each(|then| then());
         }
         Ok(())

@@ -22,7 +22,6 @@ use tokio::task::spawn_blocking;
 pub const AWAIT_READER: &str = "tallyguard.await-reader";
 /// How long clients get to take their last replies, and the host to take the last line.
 const PARTING_PATIENCE: Duration = Duration::from_secs(5);
-static THREADS: std::sync::OnceLock<usize> = std::sync::OnceLock::new();
 const GATE_THREADS: usize = 2;
 
 pub fn main() -> ! {
@@ -33,7 +32,7 @@ pub fn main() -> ! {
     }));
     exit(boot().and_then(|server| {
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
-        let runtime = runtime.worker_threads(*THREADS.get().unwrap()).enable_all().build()?;
+        let runtime = runtime.worker_threads(GATE_THREADS).enable_all().build()?;
         // Dropping the runtime would wait for its blocked threads.
         exit(runtime.block_on(server.serve()))
     }))
@@ -79,12 +78,10 @@ fn boot() -> Result<FileServer, Error> {
     let address: SocketAddr = setting(&enclave, "listen")?.ok_or_else(missing)?;
     let port = SharedPort::bind(address)
         .map_err(|why| Error::BadLaunch(format!("cannot serve on {address}: {why}")))?;
-    let rounds = setting(&enclave, "rounds")?.unwrap_or(1000);
-    THREADS.get_or_init(|| setting(&enclave, "threads").unwrap().unwrap_or(GATE_THREADS));
     let awaits_reader = setting(&enclave, AWAIT_READER)?.unwrap_or(false);
 
     let volume = pollster::block_on(tallyguard_sdk::open_in(enclave))?;
-    let files = Arc::new(FileSystem::open(volume.clone(), CommitPace { rounds, ..CommitPace::default() })?);
+    let files = Arc::new(FileSystem::open(volume.clone(), CommitPace::default())?);
     // If the device were closed before this process ends, the program's calls would fail.
     std::mem::forget(fuse.try_clone()?);
     let (server, served) = (FuseServer::new(files.clone(), user), files.clone());
