@@ -52,3 +52,24 @@ directory reports only what it holds as room, so the core's one rule refuses gro
 The SDK's seeded tests play five launches each against a model, with kills, power cuts, failed syncs and predecessors that wake. Half of the seeds run on a disk with no key, which deletes whatever is dead.
 The simulator plays its usual faults on volumes that spill every few writes, and damages their segments. It catches six planted bugs: a segment removed before the ack, or under a reader; a mark that
 passes an unfinished segment; damage reported by a fenced owner; a boot that checks no segment; and a replay that forgets deletions.
+
+A sweep of 900 further seeds called five boots stale. The fault was the simulator's: a boot whose segment was damaged straight after its claim had no content in the history, which the
+checker took for an empty volume. The simulator now reads such a state from its own archive of segments, and 1,000 seeds passed.
+
+## What it costs
+
+`cargo bench -p tallyguard --bench one_volume -- spilled-10000` loads 10 GB of 116-byte records in order, in transactions of 1,000 with four in flight. It then updates four fifths of them, spread evenly over
+the keys, reads from 32 threads, and scans. Every answer is checked. This is one run of the dev profile, on tmpfs, with five real nodes, on a machine whose load was 120 to 220 on 32 cores.
+So the rates say little, and the other columns are what it shows. Files include the reserve, and bytes written include the log's zeros.
+
+| | A second | Memory, MiB | Files, to the data | Bytes written, to those put |
+|---|---|---|---|---|
+| Load | 240,000 | 191 | 1.16 | 3.4 |
+| Updates | 90,000 | 196 | 1.83 | 7.5 |
+| Uneven reads | 5,700 | 344 | 1.71 | |
+| A scan | 1,095,000 | 343 | 2.19 | |
+
+The scan began in the middle of a merge into the oldest run, and kept all that this replaced. A boot took 2.95 s where reading the files took 1.13 s, and 0.15 s with `--check-later`.
+
+A profile of the load and the updates put the caller's thread at three times the CPU of the merge's. A load in order writes each byte to the log, to the zeros ahead of it, and to one segment.
+Leaving the zeros out for appends of 64 KiB and more would save one of those, but its cost in syncs has not been measured.

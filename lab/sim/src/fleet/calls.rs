@@ -120,11 +120,9 @@ impl World {
             self.programs[id].booting = None;
             self.programs[id].has_booted = booted.is_ok();
             self.end(line, booted.map(|booted| booted.counter));
-            let blocks = ModelBlocks(self.disk(id));
-            match (self.instance(id).read_through(&blocks, content), &mut self.history[line].op) {
-                (Ok((Ok(shown), _)), Op::Boot { content, .. }) => *content = Some(shown),
-                (Ok((Err(error), _)), _) => self.audit_failed_read(id, &error, false),
-                _ => {}
+            let shown = self.content_at_boot(id);
+            if let Op::Boot { content, .. } = &mut self.history[line].op {
+                *content = shown;
             }
         }
         for waiting in std::mem::take(&mut self.programs[id].waiting) {

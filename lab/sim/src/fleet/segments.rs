@@ -5,9 +5,10 @@ use super::calls::content;
 use crate::hard::Hard;
 use crate::rng::ms;
 use crate::world::{World, log};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use tallyguard_adversary::disk::{Flaw, ModelDisk};
+use tallyguard_check::Content;
 use tallyguard_protocol::ids::Hash;
 use tallyguard_sdk::instance::{Instance, VolumeJob};
 use tallyguard_sdk::{BlockSource, DiskOp, Ends, Error, FileName, Lane, News};
@@ -18,6 +19,16 @@ pub struct ModelBlocks(pub ModelDisk);
 impl BlockSource for ModelBlocks {
     fn read_block(&self, file: FileName, offset: u32, length: u32, _: Hash) -> io::Result<Vec<u8>> {
         self.0.read_block(file, offset, length)
+    }
+}
+
+/// Every segment of a volume, as it was written.
+#[derive(Default)]
+pub struct WrittenSegments(BTreeMap<FileName, Vec<u8>>);
+
+impl BlockSource for WrittenSegments {
+    fn read_block(&self, file: FileName, offset: u32, length: u32, _: Hash) -> io::Result<Vec<u8>> {
+        Ok(self.0[&file][offset as usize..][..length as usize].to_vec())
     }
 }
 
@@ -41,10 +52,12 @@ impl World {
     }
 
     pub(super) fn watch_segments(&mut self, id: ProgramId, lane: Lane, op: &DiskOp) {
-        let is_fenced = self.volumes[self.programs[id].volume].owner != Some(id);
+        let volume = self.programs[id].volume;
+        let is_fenced = self.volumes[volume].owner != Some(id);
         let SegmentWatch { writing, last_merged, .. } = &mut self.programs[id].segments;
         match *op {
-            DiskOp::Append { file, ends, .. } if file.is_segment() => {
+            DiskOp::Append { file, ends, ref bytes, .. } if file.is_segment() => {
+                self.volumes[volume].written_segments.0.entry(file).or_default().extend(bytes);
                 writing.retain(|it| it.0 != lane);
                 writing.extend((ends == Ends::Nothing).then_some((lane, file)));
                 *last_merged = (lane == Lane::Merge).then_some(file).or(*last_merged);
@@ -86,6 +99,18 @@ impl World {
             disk.set_flaw(file, None);
             world.drive(id, Instance::check_files);
         });
+    }
+
+    /// The history needs the state that each boot found, even if a segment of that can no longer be read.
+    pub(super) fn content_at_boot(&mut self, id: ProgramId) -> Option<Content> {
+        let blocks = ModelBlocks(self.disk(id));
+        let error = match self.instance(id).read_through(&blocks, content).ok()?.0 {
+            Ok(shown) => return Some(shown),
+            Err(error) => error,
+        };
+        self.audit_failed_read(id, &error, false);
+        let held = self.instance(id).hold_state().ok()?;
+        held.read_through(&self.volumes[self.programs[id].volume].written_segments, content).ok()
     }
 
     /// It must show the same when it ends, whatever has been merged meanwhile.

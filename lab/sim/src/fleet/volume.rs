@@ -1,5 +1,6 @@
 //! A volume, every copy of its directory, and the host that keeps a program running on it.
 
+use super::segments::WrittenSegments;
 use super::{Program, ProgramId, RelayId};
 use crate::hard::Hard;
 use crate::mesh::{NodeId, Recipient};
@@ -34,6 +35,7 @@ pub struct Volume {
     pub snapshots: Vec<Snapshot>,
     /// Each that has ever been damaged, on any disk, and when that last happened.
     pub damaged_segments: BTreeMap<FileName, Duration>,
+    pub written_segments: WrittenSegments,
     pub stalled_until: Duration,
     pub full_until: Duration,
     /// Until this, any of its syncs may fail.
@@ -62,6 +64,7 @@ impl World {
             owner: None,
             snapshots: vec![Snapshot::default()],
             damaged_segments: BTreeMap::new(),
+            written_segments: WrittenSegments::default(),
             stalled_until: Duration::ZERO,
             full_until: Duration::ZERO,
             failing_until: Duration::ZERO,
