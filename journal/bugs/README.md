@@ -100,6 +100,14 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z100](Z100-an-interrupted-attack-went-on.md) | An interrupted `attack` went on while its files were removed, and exited 1. | fixed | `it_stops_before_its_files_go_however_often_it_is_signalled` |
 | [Z101](Z101-a-test-assumed-which-seat-starts-a-successor.md) | A test assumed which seat starts a successor. | fixed, in the test | `seats_that_claim_a_majority_and_give_no_proof_get_only_the_timeout` |
 | [Z102](Z102-a-test-took-a-crowded-platforms-refusal-for-a-fault.md) | A test took a crowded platform's refusal for a fault. | fixed, in the test | `half_sent_requests_cost_a_platform_little_and_keep_no_launch_out` |
+| [Z160](Z160-making-room-ended-a-mount.md) | A volume that was making room ended its mount. | fixed | `a_caller_that_cannot_wait_is_told_at_once_of_a_refusal_that_has_no_figures` |
+| [Z161](Z161-a-close-waited-for-merges-that-it-had-stopped.md) | A close waited for merges that it had stopped. | fixed | `a_close_or_a_destruction_finishes_the_writes_that_wait_for_merges` |
+| [Z162](Z162-a-full-volume-refused-to-shrink-a-value.md) | A full volume with segments refused to shrink a value. | fixed, for a transaction that reads the value | `a_full_disk_takes_a_write_that_shrinks_a_value_which_it_has_read` |
+| [Z163](Z163-a-first-spill-counted-its-table-twice.md) | A first spill counted its table twice, and refused writes. | fixed | `a_first_spill_refuses_no_write_in_the_room_that_a_checkpoint_needed` |
+| [Z164](Z164-roots-chown-could-follow-an-enclosures-link.md) | Root's `chown` could follow a link that an enclosure had made. | fixed | |
+| [Z165](Z165-clone-gave-a-mounted-program-a-user-namespace.md) | `clone` could give a mounted program a user namespace. | fixed | `the_program_has_only_its_pack_and_nothing_of_its_hosts` |
+| [Z166](Z166-a-full-mount-cannot-remove-files.md) | A mounted volume on a full disk cannot remove files. | open | |
+| [Z167](Z167-large-sql-on-a-full-disk.md) | On a full disk, a large `DELETE` is never taken, and a sort stays in memory. | open | |
 | [K101](K101-a-recovery-from-old-logs.md), [A08](A08-log-cut-short.md), [A17](A17-an-abandoned-founding-is-finished.md), [K03](K03-verdicts-counted-only-the-configs-seats.md), [K30](K30-giving-up-a-cell-forgot-its-revocations.md), [K104](K104-a-revocation-missed-a-cell-that-old-tools-moved-to.md), [K105](K105-a-given-up-cell-gave-a-name-a-second-volume.md), [F62](F62-a-withdrawn-revocation-blocks-a-recovery.md), [X113](X113-an-older-sqlite-added-other-digits-to-an-image.md), [A12](A12-fenced-write-stopped-a-loader.md) | Each needs a fact that no surviving party has, a compromised cell, or a wrong word from the operator. | limits | [The page of limits](../../docs/understand/limits.md) names them. |
 
 ## The work on 0.6
