@@ -70,6 +70,10 @@ So the rates say little, and the other columns are what it shows. Files include 
 | A scan | 1,095,000 | 343 | 2.19 | |
 
 The scan began in the middle of a merge into the oldest run, and kept all that this replaced. A boot took 2.95 s where reading the files took 1.13 s, and 0.15 s with `--check-later`.
+Five standbys took over in 237, 47, 65, 460 and 194 ms, each from an owner that had just been writing flat out.
 
 A profile of the load and the updates put the caller's thread at three times the CPU of the merge's. A load in order writes each byte to the log, to the zeros ahead of it, and to one segment.
 Leaving the zeros out for appends of 64 KiB and more would save one of those, but its cost in syncs has not been measured.
+
+With copies, random rewrites through the mount ran at about 45 MB/s, with no thread near a full core. The likely bound is the one merge lane, which waits for each span of 256 KiB that it reads from a store.
+Reading ahead there, or a second lane, has not been tried.
