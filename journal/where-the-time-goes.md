@@ -24,7 +24,7 @@ A row gives the figure that half of the 24 machines were within, the one that 90
 | A write's median, modelled disks, ms | 3.7 | 6.6 | 8.3 | 91 | The starved machine |
 | Its slowest 1%, ms | 5.7 | 9.3 | 13 | 371 | The starved machine |
 | Its slowest 1% while 1% of the modelled disks take 200 to 500 ms, ms | 5.6 | 13 | 541 | 651 | A fault: 98% of those waits were for the host's disk |
-| 13,333 boots beside the load, s, three runs | 0.44 | 0.83 to 0.85 | 0.84 to 0.86 | 0.84 to 1.07 | All waited for the cell's pace |
+| 13,333 boots beside the load, modelled disks, s, three runs | 0.44 | 0.83 to 0.85 | 0.84 to 0.86 | 0.84 to 1.07 | All waited for the cell's pace |
 | All 40,000 boot again on their real disks, and are checked, s | 1.3 | 3.2 / 3.2 | 3.5 / 3.4 | 9.8 / 8.6 | The starved machine |
 
 **The limits.** A write's is the run's own baseline: two syncs and two round trips, measured on the idle machines. A boot's is the cell's 18 handshake threads at 0.6 ms a handshake, which is 30,000 a second.
@@ -65,11 +65,11 @@ What a write waited for, in mean ms over the 22 quickest machines:
 | 1,600,000 | Bare sessions | 8.7, 15 | 53% |
 | 3,200,000 | Bare sessions | 31, 130 | 39% |
 
-At eight times the load, 87 of the slowest 1%'s 143 ms were between agents and gateways. A gateway has one thread, and each used 0.9 of a core. The cell's own three stages had tripled by then, to 16 ms.
+At eight times the load, 87 of the slowest 1%'s 143 ms were between agents and gateways. A gateway has one thread, and each used 0.9 of a core. The cell's own three stages had grown from 3 ms to 16.
 
 ## What follows
 
-- **The tail is the hosts'.** In every run with a long tail, the cell's stages stayed at 3 ms. One slow disk or one starved host sets the fleet's p99. Copies answer the first. Nothing answers the second yet, since a host that is only slow still beats and so keeps its volumes.
+- **The tail is the hosts'.** In every run at Keyhold's load that had a long tail, the cell's stages stayed at 3 ms. One slow disk or one starved host sets the fleet's p99. Copies answer the first. Nothing answers the second yet, since a host that is only slow still beats and so keeps its volumes.
 - **The median is within twice the limit on modelled disks**, and 3.3 times it on real ones. It mostly waits, for three round trips where the limit has two. The third is the gateway's.
-- **Real disks cost the links more than they cost the syncs.** The 64 syncing threads kept each machine's gateway and tunnel from their cores. A real host has one 83rd of that load, so give gateways machines of their own in the next run.
+- **Real disks cost the links more than they cost the syncs.** The 64 syncing threads probably kept each machine's gateway and tunnel from their cores. A real host has one 83rd of that load, so give gateways machines of their own in the next run.
 - **Boots wait for the pace**, with half of every machine idle. [A quicker pace costs running programs too much](boot-storms.md#one-pace).
