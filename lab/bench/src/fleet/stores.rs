@@ -8,6 +8,7 @@ use super::port::{Address, Event, Port};
 use super::shard::Context;
 use super::slow_disks::Access;
 use super::timers::Alarm;
+use rand::Rng;
 use rustc_hash::FxHashMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -20,7 +21,9 @@ use tallyguard_protocol::ids::PublicKey;
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::store_link::{LinkPeer, ProgramPeer};
 use tallyguard_protocol::token::{Credentials, Identity};
-use tallyguard_sdk::copies::{FromStore, StoreInbox, StoreLinkId, StoreNetwork, ToStore};
+use tallyguard_sdk::copies::{
+    BEAT_INTERVAL, FromStore, StoreInbox, StoreLinkId, StoreNetwork, ToStore,
+};
 use tallyguard_store_core::testbed::{FleetDelays, FleetOutput, StoreFleet};
 use tallyguard_store_core::{CoreSettings, LinkNumber, ShelfOp, VolumeOp};
 
@@ -32,7 +35,8 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 /// What an instance asks of the network to its stores, and what comes back.
 pub enum LinkEvent {
     Start(StoreInbox),
-    Beat,
+    /// With the time at which it was due.
+    Beat(Duration),
     Dial(StoreLinkId, PublicKey),
     Send(StoreLinkId, ToStore),
     HangUp(StoreLinkId),
@@ -170,7 +174,9 @@ impl Context<'_> {
         match (event, &links.inbox) {
             (LinkEvent::Start(inbox), _) => {
                 links.inbox = Some(inbox);
-                self.timers.set_beat(self.now, from);
+                // Real programs' beats are spread out, where a shard's boots come in bunches.
+                let first = self.now + BEAT_INTERVAL.mul_f64(self.rng.random());
+                self.set_beat(first, from);
             }
             (LinkEvent::Dial(link, machine), _) => self.dial(from, host, links, link, machine),
             (LinkEvent::Send(id, message), _) => {
@@ -184,9 +190,9 @@ impl Context<'_> {
                 }
             }
             (_, None) => unreachable!("the network is started first"),
-            (LinkEvent::Beat, Some(inbox)) => {
+            (LinkEvent::Beat(due), Some(inbox)) => {
                 inbox.tick();
-                self.timers.set_beat(self.now, from);
+                self.set_beat((due + BEAT_INTERVAL).max(self.now), from);
             }
             (LinkEvent::Up(id), Some(inbox)) => inbox.link_up(id),
             (LinkEvent::Receive(id, message), Some(inbox)) => inbox.receive(id, message),
@@ -195,6 +201,10 @@ impl Context<'_> {
                 inbox.link_down(id);
             }
         }
+    }
+
+    fn set_beat(&mut self, due: Duration, of: Address) {
+        self.timers.set(due, Alarm::Instance(of, Event::Stores(LinkEvent::Beat(due))));
     }
 
     fn dial(

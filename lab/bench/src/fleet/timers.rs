@@ -2,11 +2,9 @@
 
 use super::host_faults::HostStep;
 use super::port::{Address, Event};
-use super::stores::LinkEvent;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tallyguard_sdk::TICK;
-use tallyguard_sdk::copies::BEAT_INTERVAL;
 
 pub enum Alarm {
     Instance(Address, Event),
@@ -24,7 +22,6 @@ pub struct Timers {
     arrivals: u64,
     /// Ticks are many and all of one length, so a queue keeps them in order.
     ticks: VecDeque<(Duration, Address)>,
-    beats: VecDeque<(Duration, Address)>,
 }
 
 impl Timers {
@@ -37,11 +34,7 @@ impl Timers {
         self.ticks.push_back((now + TICK, address));
     }
 
-    pub fn set_beat(&mut self, now: Duration, address: Address) {
-        self.beats.push_back((now + BEAT_INTERVAL, address));
-    }
-
-    /// Ticks and beats are left out: nothing is measured by them, so they can wait for the next turn.
+    /// Ticks are left out: nothing is measured by them, so they can wait for the next turn.
     pub fn next_due(&self) -> Option<Duration> {
         self.alarms.first_key_value().map(|(&(due, _), _)| due)
     }
@@ -49,9 +42,6 @@ impl Timers {
     pub fn take_due(&mut self, now: Duration) -> Option<Alarm> {
         if let Some(first) = self.alarms.first_entry().filter(|first| first.key().0 <= now) {
             return Some(first.remove());
-        }
-        if let Some((_, address)) = self.beats.pop_front_if(|beat| beat.0 <= now) {
-            return Some(Alarm::Instance(address, Event::Stores(LinkEvent::Beat)));
         }
         let (_, address) = self.ticks.pop_front_if(|tick| tick.0 <= now)?;
         Some(Alarm::Instance(address, Event::Tick))
