@@ -129,8 +129,13 @@ impl FileServer {
         let (acks, watched) = (files.acks(), files.acks());
         let whole_run = async {
             program.await?;
-            spawn_blocking(move || acks.wait()).await.expect("a panic exits")?;
-            let _ = tokio::time::timeout(PARTING_PATIENCE, gate.drain()).await;
+            // The time that their replies wait for the mesh does not count against the clients.
+            for acks in std::iter::repeat_n(acks, PARTING_PATIENCE.as_secs() as usize) {
+                spawn_blocking(move || acks.wait()).await.expect("a panic exits")?;
+                if tokio::time::timeout(Duration::from_secs(1), gate.drain()).await.is_ok() {
+                    break;
+                }
+            }
             Ok(())
         };
         let outcome = tokio::select! {

@@ -20,6 +20,8 @@ fn rehearse(heading: &str, programs: &[&str]) {
     }
     let (scratch, mut shell) = (Mesh::empty(), tallyguard_platform::tied_command("timeout"));
     let script = ["ip link set lo up\n", &blocks("Start a mesh", "sh"), &blocks(heading, "sh")];
+    // A crowded machine may take long to stop a program.
+    let script = script.concat().replace("tallyguard run ", "tallyguard run --stop-timeout 120 ");
     let path = format!(
         "{}:{}",
         Path::new(BINARY).with_file_name("").display(),
@@ -35,7 +37,7 @@ fn rehearse(heading: &str, programs: &[&str]) {
         "--kill-child",
         "--mount-proc",
     ]);
-    shell.args(["bash", "-ec", &script.concat()]).current_dir(scratch.scratch(""));
+    shell.args(["bash", "-ec", &script]).current_dir(scratch.scratch(""));
     shell
         .env("PATH", path)
         .env("TALLYGUARD_TIMEOUT", "120")
