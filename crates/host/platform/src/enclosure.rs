@@ -5,7 +5,7 @@
 
 use crate::isolation::Isolation;
 use crate::resources::Inheritance;
-use crate::shim::ShimJob;
+use crate::shim_job::ShimJob;
 use crate::sys::{self, PreExecStep, namespaces};
 use rustix::mount::{
     MountFlags, MountPropagationFlags, UnmountFlags, mount, mount_bind, mount_change,

@@ -18,6 +18,7 @@ mod sandbox;
 mod secrets;
 mod server;
 pub mod shim;
+mod shim_job;
 #[allow(unsafe_code)]
 mod sys;
 

@@ -8,7 +8,8 @@ use crate::messages::{
     FurtherFile, LaunchError, LaunchReply, LaunchRequest, ShimsReport, SignerFloor,
 };
 use crate::secrets::MachineSecrets;
-use crate::shim::{OnExit, Shim, ShimJob};
+use crate::shim::{OnExit, Shim};
+use crate::shim_job::ShimJob;
 use crate::{sandbox, sys};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::fs::File;

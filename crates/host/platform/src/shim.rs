@@ -4,12 +4,12 @@
 //! duties outside the platform, the platform can crash, stop or be upgraded while enclaves run on.
 
 use crate::enclosure::Enclosure;
-use crate::isolation::Isolation;
 use crate::messages::{
     Exited, FurtherFile, HostWish, LastReport, LaunchReply, LaunchReport, ProcessHandle,
 };
 use crate::public_etc::PublicEtc;
 use crate::resources::Inheritance;
+use crate::shim_job::ShimJob;
 use crate::sys::{self, PreExecStep};
 use crate::{OWN_IMAGE, ignore_stray_signals};
 use rustix::event::{PollFd, PollFlags, poll};
@@ -36,20 +36,6 @@ pub enum OnExit {
     LeaveEnclaves,
     /// As a power cut would.
     KillEnclaves,
-}
-
-/// Comes with the seven [`ShimFiles`].
-#[derive(Serialize, Deserialize)]
-pub(crate) struct ShimJob {
-    pub isolation: Isolation,
-    /// A limited key signed the manifest.
-    pub is_limited: bool,
-    /// A node or a keeper stays in the platform's cgroup, where no stop of its host's unit can
-    /// cut its parking short.
-    pub is_program: bool,
-    pub args: Vec<String>,
-    /// A [`FurtherFile`] follows for each.
-    pub file_names: Vec<String>,
 }
 
 /// The sockets to the host and to the enclave, the measured image, the directory, and the enclave's
