@@ -125,6 +125,11 @@ static bool swap(tg_tx *tx, void *keep) {
     BAD(tg_tx_get(tx, "a", 1, NULL, &error));
     OK(tg_tx_put(tx, "own", 3, "write", 5, &error));
     OK(tg_tx_get(tx, "own", 3, &a, &error));
+    tg_pairs own;
+    tg_bytes next;
+    OK(tg_tx_scan_page(tx, &(tg_range){.prefix = "o", .prefix_length = 1}, 9, &own, &next, &error));
+    CHECK(own.count == 1 && own.items->value.length == 5 && !next.data);
+    tg_pairs_free(&own);
     OK(tg_tx_delete(tx, "own", 3, &error));
     OK(tg_tx_get(tx, "own", 3, &b, &error));
     CHECK(a.length == 5 && !memcmp(a.data, "write", 5) && !b.data);

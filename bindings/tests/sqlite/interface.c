@@ -414,6 +414,28 @@ static void kept_statements(void) {
     }
 }
 
+/* An endless query gives its rows a batch at a time, and a short one ends. */
+static void cursors(void) {
+    const char *query = "WITH RECURSIVE r (v) AS (SELECT 1 UNION ALL SELECT v + 1 FROM r LIMIT ?) SELECT v FROM r";
+    for (long long limit = -1; limit <= 100000; limit += 100001) {
+        tg_sql_cursor *cursor;
+        tg_sql_rows rows;
+        long long seen = 0;
+        size_t count;
+        OK(tg_sql_query(db, query, TG_SQL_VALUES(tg_sql_integer(limit)), &cursor, &error));
+        do {
+            OK(tg_sql_fetch(cursor, &rows, &error));
+            CHECK(rows.count < 100000 && !strcmp(rows.names[0], "v"));
+            for (size_t row = 0; row < rows.count; row++) CHECK(tg_sql_at(&rows, row, 0).integer == ++seen);
+            count = rows.count;
+            tg_sql_rows_free(&rows);
+        } while (count && seen < 200000);
+        CHECK(limit < 0 ? seen >= 200000 : seen == limit);
+        tg_sql_cursor_free(cursor);
+        BAD(tg_sql_fetch(cursor, &rows, &error));
+    }
+}
+
 int main(int argc, char **argv) {
     open_both();
     RUN_IF_NAMED(bad_arguments);
@@ -424,6 +446,7 @@ int main(int argc, char **argv) {
     RUN_IF_NAMED(images);
     RUN_IF_NAMED(foreign_indexes);
     RUN_IF_NAMED(interrupts);
+    RUN_IF_NAMED(cursors);
     RUN_IF_NAMED(kept_statements);
     return 1;
 }

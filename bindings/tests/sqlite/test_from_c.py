@@ -65,6 +65,7 @@ def faults(mesh: Mesh) -> Path:
         "images",
         "foreign_indexes",
         "interrupts",
+        "cursors",
         "kept_statements",
     ],
 )

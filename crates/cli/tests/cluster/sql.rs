@@ -449,3 +449,19 @@ fn it_holds_against_every_attack() {
     let _slot = Slot::take();
     assert_eq!(run(tallyguard().args(["attack", "sql", "--json"])).ok().json()["ok"], true);
 }
+
+#[test]
+fn a_database_that_has_outgrown_memory_is_thinned_vacuumed_and_launched_again() {
+    let mesh = Dev::start(&["--nodes", "3"]);
+    let mut sql = launch(&mesh, &mesh.scratch("disk")).booted();
+    rows(&mut sql, "create table t (k integer primary key, v)");
+    let numbers = "with recursive n (k) as (select 1 union all select k + 1 from n limit 150000)";
+    rows(&mut sql, &format!("{numbers} insert into t select k, printf('%01000d', k) from n"));
+    // This overwrites two pages in five, and the next all of them.
+    rows(&mut sql, "delete from t where k % 10 = 0");
+    rows(&mut sql, "vacuum");
+    assert_eq!(sql.finish(), Some(0));
+
+    let mut sql = launch(&mesh, &mesh.scratch("disk")).booted();
+    assert_eq!(rows(&mut sql, "select count(*) from t where v + 0 = k"), json!([[135_000]]));
+}
