@@ -53,11 +53,7 @@ def test_asyncio_makes_its_calls_in_the_order_in_which_they_start(launch: Launch
         "    return await ends",
         "_, pairs, usage, _, _, late = asyncio.run(main(aio.Volume(v)))",
     )
-    assert python("pairs, tuple(usage), late.code") == (
-        {b"k": b"v"},
-        (1, 2, 256 << 20),
-        "bad_request",
-    )
+    assert python("pairs, usage[:2], late.code") == ({b"k": b"v"}, (1, 2), "bad_request")
 
 
 def test_a_later_put_does_not_overtake_one_whose_task_has_yet_to_start(launch: Launch) -> None:

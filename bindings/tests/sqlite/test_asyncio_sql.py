@@ -133,7 +133,7 @@ def test_a_failure_of_the_volume_is_sqlite3s_error_with_the_true_flags(
 ) -> None:
     python = connect(launch(IN_MEMORY)).run(FILL)
     python.guest.finish()
-    python = connect(launch(timeout=3)).run(
+    python = connect(launch(IN_MEMORY, timeout=3)).run(
         "def failure(call):",
         "    (error,) = run(ends(call))",
         "    return type(error).__name__, cause(error).code, cause(error).in_doubt",

@@ -393,8 +393,9 @@ def test_a_failed_write_with_returning_leaves_what_it_does_on_a_plain_file(
 def test_the_end_of_a_transaction_keeps_the_cause_of_a_blobs_error(
     launch: Launch, call: str
 ) -> None:
-    python = launch().run(
+    python = launch(IN_MEMORY).run(
         *CONNECT,
+        FILL.replace("255", "150"),
         "db.execute('CREATE TABLE b AS SELECT zeroblob(70000000) v')",
         "def fill(db):",
         "    with db.blobopen('b', 'v', 1) as blob: blob.write(b'x' * len(blob))",

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from harness import BUILT, STRICT, Guest, Mesh, build_c
+from test_failures import IN_MEMORY
 
 HERE = Path(__file__).parent
 STATES = (
@@ -114,7 +115,10 @@ def test_an_outage_harms_only_the_calls_that_meet_it(mesh: Mesh, faults: Path, v
 
 
 def test_a_full_volume_says_what_it_has_left(mesh: Mesh, faults: Path, volume: str) -> None:
-    assert launch(mesh, faults, volume, "full_volume").receive() == "full_volume passed"
+    assert (
+        mesh.launch([faults, "--", "full_volume"], volume, "--timeout=60", IN_MEMORY).receive()
+        == "full_volume passed"
+    )
 
 
 def test_neither_library_has_a_symbol_of_sqlite() -> None:

@@ -3,7 +3,7 @@
 import pytest
 from evaluated import Launch, Python
 from harness import Mesh
-from test_failures import PAUSE, fail_after_pause, flags
+from test_failures import IN_MEMORY, PAUSE, fail_after_pause, flags
 
 PAY = "db.execute('INSERT INTO t VALUES (0)')"
 READ = "db.execute('SELECT * FROM t').fetchall()"
@@ -26,7 +26,7 @@ def before_import(launch: Launch, greenlets: str) -> Python:
     names = "('db', 'first', 'second')"
     making = f"for name in {names}: v.connect(name).execute('CREATE TABLE t (v)')"
     launch().run("v = Volume.open()", making).guest.finish()
-    return launch(timeout=5).run(
+    return launch(IN_MEMORY, timeout=5).run(
         greenlets,
         PAUSE,
         "v = Volume.open()",

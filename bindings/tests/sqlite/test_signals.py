@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 from evaluated import Launch
 from harness import Mesh, build_python
-from test_failures import CONNECT, PAUSE, STORED, fail_after_pause
+from test_failures import CONNECT, IN_MEMORY, PAUSE, STORED, fail_after_pause
 
 CALLS = [
     "execute",
@@ -206,7 +206,7 @@ def test_code_that_cuts_in_leaves_a_commit_in_doubt(
 
 
 def test_an_error_that_leaves_a_handler_has_its_own_cause(launch: Launch) -> None:
-    python = launch().run(
+    python = launch(IN_MEMORY).run(
         *CONNECT,
         "import signal",
         "def load(*_):",

@@ -14,6 +14,7 @@ mod parking;
 mod program;
 mod recording;
 mod rejoin;
+mod segments;
 mod servers;
 mod session;
 pub mod signed_contents;
@@ -49,6 +50,7 @@ pub const TARGETS: &[Target] = &[
     volume::VOLUME_FILES,
     volume::LOG_SCANNER,
     volume::KEYLESS_COPY,
+    segments::SEGMENT_FILES,
     cell::PEER_MESSAGE,
     cell::LOG_RECORDS,
     cell::LOG_RECORDS_V1,

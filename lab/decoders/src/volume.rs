@@ -118,13 +118,16 @@ fn volume_and_head() -> (VolumeId, Digest) {
 
 /// Instances differ in `number`, which also stands in for their entropy.
 fn launch(cell: &MemoryCell, number: u8) -> Instance {
+    launch_with(cell, number, Options { checkpoint_after: 100, ..Options::default() })
+}
+
+pub(crate) fn launch_with(cell: &MemoryCell, number: u8, options: Options) -> Instance {
     let launch = Launch {
         cell: cell.charter.reference(),
         entropy: Secret::from_bytes([number; 32]),
         ..Launch::new(&FIXTURE.program, Purpose::Serve).unwrap()
     };
-    let mut instance =
-        Instance::new(launch, Options { checkpoint_after: 100, ..Options::default() });
+    let mut instance = Instance::new(launch, options);
     let mut caller =
         Caller::new(&FIXTURE.program.attested(), FIXTURE.certificate().lineage).unwrap();
     caller.sender.owner.0 = [number; 16];
@@ -132,8 +135,13 @@ fn launch(cell: &MemoryCell, number: u8) -> Instance {
     instance
 }
 
-fn run(instance: &mut Instance, cell: &mut MemoryCell, files: &mut Files) {
-    while let Some(output) = instance.next_output() {
+pub(crate) fn run(instance: &mut Instance, cell: &mut MemoryCell, files: &mut Files) {
+    loop {
+        if let Some(job) = instance.next_job() {
+            instance.job_done(job.run(files));
+            continue;
+        }
+        let Some(output) = instance.next_output() else { return };
         match output {
             Output::Handshake(_) | Output::Complaint { .. } => {}
             Output::Request { frame, .. } => instance.receive(&cell.apply(&frame).unwrap()),

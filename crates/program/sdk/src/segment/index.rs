@@ -87,3 +87,25 @@ impl<'a> IndexBlock<'a> {
 pub(super) fn bound_between<'a>(previous: &[u8], next: &'a [u8]) -> &'a [u8] {
     &next[..=previous.iter().zip(next).take_while(|(a, b)| a == b).count()]
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_index_with_any_byte_changed_or_cut_off_is_read_without_a_panic() {
+        let (mut builder, pointer) = (IndexBuilder::default(), BlockPointer::to(7, b"block"));
+        ["", "b", "cc"]
+            .iter()
+            .for_each(|bound| builder.push(bound.as_bytes(), &[pointer.encode()]));
+        let sound = builder.take();
+        let bound_for = |block: &[u8], key| Some(IndexBlock::child_for(block, key)?.bound.to_vec());
+        assert_eq!(bound_for(&sound, b"c"), Some(b"b".into()));
+        for (at, byte) in (0..sound.len()).flat_map(|at| [0, 1, 0x7f, 0xff].map(|byte| (at, byte)))
+        {
+            let mut block = sound.to_vec();
+            block[at] = byte;
+            let _ = (bound_for(&block, b"c"), bound_for(&block[..at], b"z"));
+        }
+    }
+}

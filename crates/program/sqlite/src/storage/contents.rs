@@ -9,7 +9,7 @@
 
 use super::block::{BLOCK, PlainBlock, blocks_in, pieces};
 use super::block_set::BlockSet;
-use super::draft::{BlockMap, MOST_BYTES_BESIDE_A_BLOCK, UncommittedBlocks};
+use super::draft::{BlockMap, UncommittedBlocks};
 use super::outbox::{Ack, Outbox, StoredWrite};
 use super::shared::SharedDatabase;
 use super::sizes::{BLOCKS_A_PIECE, MAX_DRAFT, SEND_AHEAD_BYTES};
@@ -18,8 +18,10 @@ use super::stored::{Header, PlacedBlocks, StoredDatabase, StoredPlace};
 use std::sync::Arc;
 use tallyguard_sdk::Error;
 
-/// All of its maps must fit in one write, beside a full draft.
+/// All of its maps must fit in one write, beside half a draft.
 const MAX_DATABASE: usize = 512 << 30;
+/// Its key, and its share of the sealing.
+const MOST_BYTES_BESIDE_A_BLOCK: usize = 512;
 
 /// A write that the volume has taken.
 pub struct SentCommit {
@@ -169,11 +171,12 @@ impl FileContents {
         changes: &mut FileChanges,
         only_deletes: bool,
     ) -> Result<(), Error> {
-        let stored_blocks = self.stored()?.header.blocks;
+        let Header { blocks: stored_blocks, ref spare, .. } = self.stored()?.header;
+        let most = if spare.is_empty() { MAX_DRAFT } else { MAX_DRAFT / 2 };
         // A block that is changed again waits for as long as it can, or an index that SQLite keeps
         // spilling would be sealed over and over.
         let first = match () {
-            () if changes.draft.weight() > MAX_DRAFT => 0,
+            () if changes.draft.weight() > most => 0,
             () if self.length >= stored_blocks * BLOCK as u64 + SEND_AHEAD_BYTES => stored_blocks,
             () => return Ok(()),
         };

@@ -3,8 +3,8 @@
 use super::block::{BLOCK, PlainBlock};
 use std::collections::BTreeMap;
 
-/// Its key, and its share of the sealing.
-pub const MOST_BYTES_BESIDE_A_BLOCK: usize = 512;
+/// The longest key of a block, with its two lengths.
+const MOST_KEY_BYTES: usize = 274;
 
 /// Blocks by their index. `None` is a block of zeros.
 pub type BlockMap = BTreeMap<u64, Option<PlainBlock>>;
@@ -24,7 +24,7 @@ impl UncommittedBlocks {
 
     /// The most that they take in memory, or in a write.
     pub fn weight(&self) -> usize {
-        self.filled * BLOCK + self.blocks.len() * MOST_BYTES_BESIDE_A_BLOCK
+        self.filled * BLOCK + self.blocks.len() * MOST_KEY_BYTES
     }
 
     pub fn get(&self, index: u64) -> Option<&[u8]> {

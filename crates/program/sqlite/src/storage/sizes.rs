@@ -2,13 +2,14 @@
 //! take the ways of large ones.
 
 use super::block::BLOCK;
+use tallyguard_sdk::limits::MAX_TRANSACTION;
 
 const fn or_in_tests(real: usize, shrunk: usize) -> usize {
     if cfg!(test) { shrunk } else { real }
 }
 
-/// Past this weight a transaction's draft is sent ahead whole.
-pub const MAX_DRAFT: usize = or_in_tests(32 << 20, 48 << 10);
+/// Past this weight a transaction's draft is sent ahead whole. Up to it, no page needs room in two places.
+pub const MAX_DRAFT: usize = or_in_tests(MAX_TRANSACTION - 4 * BLOCK, 48 << 10);
 /// How far a file grows before its new blocks are sent ahead.
 pub const SEND_AHEAD_BYTES: u64 = or_in_tests(2 << 20, 32 << 10) as u64;
 /// How many blocks a write that is one of many has.
