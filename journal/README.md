@@ -14,6 +14,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Checkpoints](checkpoints.md) | Why may a boot believe one, and how does a full volume boot quickly? |
 | | [Spills and merges](spills-and-merges.md) | When is a segment written, listed and removed, and how does a full volume still delete? |
 | | [Volume format 4](volume-format-4.md) | How does a party with no key check a volume, and know what it may delete? |
+| | [Segments](segments.md) | How is a volume that is larger than memory read, with every byte checked and no ack held up? |
 | | [Failed syncs](failed-syncs.md) | What may a boot rest on, when Linux reports an error only once? |
 | | [The disk as a witness](disk-as-witness.md) | How does a program notice that the mesh has lost writes, with no false alarm? |
 | | [Taking over from a busy owner](busy-takeover.md) | How does a claim win against an owner that never stops writing? |
@@ -23,6 +24,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Foreign keys in SQLAlchemy](foreign-keys-in-sqlalchemy.md) | How long does a migration's `OFF` last? |
 | | [How a failed transaction of savepoints ends](failed-savepoints.md) | Which `RELEASE` is the last, if a program may repeat one? |
 | | [One gate above SQLite](sql-engine.md) | How can no SQL call report an unsaved write, whatever the program does? |
+| | [SQL on a large volume](large-sql.md) | How does a transaction of any size commit, and a cursor stream? |
 | | [Databases from another SQLite](other-sqlite-versions.md) | How is an index mended that no transaction could rebuild, and what else differs between versions? |
 | | [Setting another SQLite's indexes aside](setting-indexes-aside.md) | How is every statement kept off an unchecked index, and how is one rebuilt that no transaction could overwrite? |
 | | [SQLite on a volume](sealed-sqlite.md) | How does a database lie in a volume, and what makes a bulk load fast? |

@@ -1,0 +1,28 @@
+# SQL on a volume that is larger than memory
+
+## The problem
+
+Sealed SQLite assumed that every block was in memory. A launch scanned all of them for strays. A commit copied the old blocks for each open reader, under the volume's lock.
+A transaction had to fit one write, so deleting a tenth of an 80 MiB table was `too_large`. The journal was a second copy in memory. And a query computed all
+of its rows first: the first of 1.5 million took 412 ms, and they took 486 MiB.
+
+## What we chose
+
+| Question | Options | Why |
+|---|---|---|
+| A transaction that is larger than a write | An undo log in the volume; a run of its own, listed at the commit; **two places for each block, and a map that the commit flips** | An undo log reads and writes every old block, and a rollback needs room. A run of its own would make the list of runs change the contents, and must wait for a spill. Two places write each block once, and a rollback only deletes. A map takes a bit a block. |
+| Readers | Copy what each commit replaces; **a snapshot of the volume** | A commit then reads nothing. The snapshot is wiped when the instance ends, though its connection stays open. |
+| The rollback journal | Overflow into the volume; **refer to the committed page** | That page stays readable until the commit. Dropping a table on a full disk would otherwise need the table's size in room. The bytes are compared first, so nothing rests on the journal's layout. |
+| Temporary files | Always overflow; **overflow only in a volume that has spilled, and has room** | A sort would otherwise make a small volume a large one for ever, or fill a disk for a query that only reads. |
+| Cursors | Let statements interleave, as SQLite does; a thread for each cursor; **pause, and run to the end at the connection's next call** | An open statement would keep the next on its old snapshot, which may lack an acked commit. With the pause, the rows are exactly those of a whole result, and no statement is open across another. The price is memory if the connection is used meanwhile. |
+| Confirming later rows | A round trip for each batch; **none** | They come from the snapshot that the first batch confirmed. Errors still pass the gate. |
+
+## What went wrong
+
+We first sent a transaction ahead from 32 MiB on, to shorten its hold on the lock. An `UPDATE` of 30 MiB then needed room for its pages twice, and failed on a disk of three times
+the data, where 0.6 had worked. A transaction now stays in one write for as long as it fits.
+
+## Checks
+
+The crate's own tests shrink every buffer, so that a database of 1 MB takes the ways of a large one. They run random transactions beside a plain SQLite, with savepoints, rollbacks, `VACUUM`,
+three journal modes, three page sizes, crashes and old readers, and look for stray blocks after each.
