@@ -63,7 +63,7 @@ pub const SEGMENT_FILES: Target = Target {
             is_read(&|view| view.get([key]) == value_of(key).as_ref().map(|it| &it[..]))
         });
         let live = || (0..KEYS).filter_map(|key| Some((key, value_of(key)?.to_vec())));
-        (gets.count() == KEYS.into())
+        (gets.count() == usize::from(KEYS))
             & is_read(&|view| view.scan("").map(|it| (it.0[0], it.1.to_vec())).eq(live()))
     },
 };
