@@ -108,6 +108,7 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z165](Z165-clone-gave-a-mounted-program-a-user-namespace.md) | `clone` could give a mounted program a user namespace. | fixed | `the_program_has_only_its_pack_and_nothing_of_its_hosts` |
 | [Z166](Z166-a-full-mount-cannot-remove-files.md) | A mounted volume on a full disk cannot remove files. | open | |
 | [Z167](Z167-large-sql-on-a-full-disk.md) | On a full disk, a large `DELETE` is never taken, and a sort stays in memory. | open | |
+| [Z168](Z168-calls-time-out-on-a-nearly-full-disk.md) | Calls time out on a nearly full disk. | open | |
 | [K101](K101-a-recovery-from-old-logs.md), [A08](A08-log-cut-short.md), [A17](A17-an-abandoned-founding-is-finished.md), [K03](K03-verdicts-counted-only-the-configs-seats.md), [K30](K30-giving-up-a-cell-forgot-its-revocations.md), [K104](K104-a-revocation-missed-a-cell-that-old-tools-moved-to.md), [K105](K105-a-given-up-cell-gave-a-name-a-second-volume.md), [F62](F62-a-withdrawn-revocation-blocks-a-recovery.md), [X113](X113-an-older-sqlite-added-other-digits-to-an-image.md), [A12](A12-fenced-write-stopped-a-loader.md) | Each needs a fact that no surviving party has, a compromised cell, or a wrong word from the operator. | limits | [The page of limits](../../docs/understand/limits.md) names them. |
 
 ## The work on 0.6
