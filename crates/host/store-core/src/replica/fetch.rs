@@ -168,12 +168,16 @@ impl Replica {
     fn ask_next_peer(&mut self, around: &mut Surroundings) -> Option<FetchStage> {
         let (machines, homes, volume) =
             (self.manifests.machines(), self.manifests.latest().homes(), self.id);
+        let owners_machine = self.owners_machine();
         let fetch = self.fetch()?;
+        // A store most often lacks the head because the owner's host died while it sent that write.
+        let suspect = owners_machine.filter(|_| matches!(fetch.target, FetchTarget::Head(_)));
         let unasked =
             machines.into_iter().filter(|it| around.peers.is_up(*it) && !fetch.asked.contains(it));
         // The last term spreads a wiped store's volumes over its peers.
         let rank = |it: &PublicKey| {
-            (around.peers.failed_at(*it), !homes.contains(it), it.0[0] ^ volume.0[0])
+            let is_suspect = suspect == Some(*it);
+            (is_suspect, around.peers.failed_at(*it), !homes.contains(it), it.0[0] ^ volume.0[0])
         };
         let Some(peer) = unasked.min_by_key(rank) else {
             let has_draft = fetch.has_draft;

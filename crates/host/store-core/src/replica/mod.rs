@@ -37,7 +37,7 @@ use tallyguard_copies::{CopyStatus, FromStore, LinkRefusal, Shortfall};
 use tallyguard_layout::{FileName, Listed, Needs, counter_of};
 use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::head_reader::ReadHead;
-use tallyguard_protocol::ids::{Digest, VolumeId};
+use tallyguard_protocol::ids::{Digest, PublicKey, VolumeId};
 use tallyguard_protocol::record::Record;
 use vacancy::OwnerSigns;
 
@@ -455,7 +455,12 @@ impl Replica {
                 .or(self.has_suspects().then_some(Shortfall::Mending)),
             bytes: self.bytes(),
             space: self.manifests.space(),
-            owner: self.launches.values().find(|it| it.is_owner()).map(|it| it.machine),
+            owner: self.owners_machine(),
         }
+    }
+
+    /// Known while the owner has a link to this store.
+    fn owners_machine(&self) -> Option<PublicKey> {
+        self.launches.values().find(|it| it.is_owner()).map(|it| it.machine)
     }
 }

@@ -237,3 +237,22 @@ fn mending_without_a_check_is_caught() {
     let bug = tallyguard_protocol::planted::Bug::StoreMendsUnchecked;
     assert!(caught(bug, a_peer_that_lies_spoils_nothing).contains("has taken wrong bytes"));
 }
+
+#[test]
+fn a_store_that_lacks_the_last_write_does_not_wait_for_the_owners_silent_host() {
+    for (host, lagging) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
+        let mut world = World::new(3, 0);
+        world.group.0.rotate_left(host);
+        let mut owner = world.filled();
+        let link = owner.links[lagging].take();
+        owner.cut_from.extend([lagging]);
+        world.write(&mut owner, 1);
+        owner.links[lagging] = link;
+        (1..3).for_each(|step| world.fleet.set_cut(world.now, host, (host + step) % 3, true));
+        let mut successor = world.launch();
+        successor.cut_from.extend([host]);
+        let head = world.head();
+        let asks = [ToStore::Ask { head }];
+        assert!(world.gather(&mut successor, &asks, head, SECOND), "{host}, {lagging}");
+    }
+}
