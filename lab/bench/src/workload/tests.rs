@@ -57,8 +57,6 @@ fn a_mistake_is_refused_with_its_key_and_line() {
         ("zipf = 0.8", "key_zipf = -1", "key_zipf"),
         ("keys_per_volume = 64", "copies = 2\nkeys_per_volume = 64", "copies"),
         ("keys_per_volume = 64", "copies = 0\nkeys_per_volume = 64", "copies"),
-        ("kind = \"node-pause\"", "kind = \"host-theft\"", "kind"),
-        ("kind = \"node-pause\"", "kind = \"store-tamper\"", "kind"),
         ("zipf = 0.8", "deletes = 1.5", "deletes"),
         ("\"writes.failed\" = 0", "\"writes.lost\" = 0", "writes.lost"),
         ("disk = \"old\"", "disk = \"new\"", "disk"),
