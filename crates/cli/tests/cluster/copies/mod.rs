@@ -1,10 +1,12 @@
 //! Volumes with three copies, on real stores.
 
+mod cells;
 mod clients;
 mod losses;
 mod manual;
 pub mod mending;
 mod signing;
+mod space;
 mod spills;
 mod takeovers;
 

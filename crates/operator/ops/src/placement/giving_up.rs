@@ -12,6 +12,7 @@ use crate::files::document::{
 };
 use crate::records::mesh_dir::CONFIG;
 use crate::records::names::Names;
+use crate::records::register::{Register, RegisteredCopies};
 use crate::records::{floor_records, gone};
 use crate::volumes::redirects::{GIVEN_UP_ELSEWHERE, LOST, REDIRECTS, Redirects};
 use crate::volumes::trails::{self, Trail};
@@ -19,7 +20,7 @@ use crate::waiting::on_all_cores;
 use crate::{MeshDir, invalid, unavailable};
 use anyhow::{Context, Result};
 use serde::Serialize;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::PathBuf;
 use std::time::Duration;
 use tallyguard_protocol::census::Whereabouts;
@@ -32,7 +33,7 @@ use toml_edit::{DocumentMut, Item, Value};
 const SET_ASIDE: &str = "given-up";
 
 /// A volume that has been neither booted nor written since it left. If its program runs, that may not
-/// know of the move.
+/// know of the move. With copies only a boot counts, since that is what gives the stores a new manifest.
 #[derive(Debug, Serialize)]
 pub struct IdleVolume {
     pub volume: String,
@@ -86,7 +87,15 @@ impl Departed {
         self.trails.len()
     }
 
-    pub fn idle(&self, mesh: &MeshDir, timeout: Duration) -> Result<Vec<IdleVolume>> {
+    /// If their programs `are_stopped`, it gives only those with copies, whose stores never stop.
+    pub fn idle(
+        &self,
+        mesh: &MeshDir,
+        are_stopped: bool,
+        timeout: Duration,
+    ) -> Result<Vec<IdleVolume>> {
+        let copied = Register::read(&mesh.path)?.with_copies()?;
+        let copied = HashSet::<_>::from_iter(copied.iter().map(RegisteredCopies::id));
         let idle_on = |volume: VolumeId, row: Whereabouts| match row {
             Whereabouts::Here { machine, counter } => {
                 (self.owned_at.get(&volume) >= Some(&counter)).then_some((volume, machine))
@@ -95,14 +104,16 @@ impl Departed {
         };
         // A list shows every boot, but only an inspection shows the latest write.
         let mut doubted = BTreeMap::<Route, Vec<VolumeId>>::new();
+        let mut idle = BTreeMap::<VolumeId, Option<MachineTag>>::new();
         for trail in &self.trails {
-            if trail.row.and_then(|row| idle_on(trail.volume, row)).is_some() {
-                doubted.entry(trail.at).or_default().push(trail.volume);
+            match trail.row.and_then(|row| idle_on(trail.volume, row)) {
+                Some(unbooted) if copied.contains(&trail.volume) => idle.extend([unbooted]),
+                Some(_) if !are_stopped => doubted.entry(trail.at).or_default().push(trail.volume),
+                _ => {}
             }
         }
         let inspect =
             |(at, ids): (Route, Vec<_>)| trails::inspect(&mesh.cell_on(at)?, &ids, timeout);
-        let mut idle = BTreeMap::<VolumeId, Option<MachineTag>>::new();
         for rows in crate::in_parallel(doubted, inspect) {
             idle.extend(rows?.into_iter().filter_map(|(volume, row)| idle_on(volume, row)));
         }

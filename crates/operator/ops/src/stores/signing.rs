@@ -13,7 +13,8 @@ use tallyguard_protocol::group::{StoreFloors, StoreGroup};
 use tallyguard_protocol::ids::PublicKey;
 use tallyguard_protocol::manifest::STORE_PROGRAM;
 
-pub const LEAST_SPACE: ByteSize = ByteSize::mib(1);
+/// A volume keeps room to delete only once it has spilled, and its first spill needs this much beside its logs.
+pub const LEAST_SPACE: ByteSize = ByteSize::mib(100);
 
 /// How many copies a command asks for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -1,0 +1,30 @@
+use super::{on_host, with_hosts};
+use crate::support::{Program, eventually};
+use serde_json::{Value, json};
+use tallyguard_ops::stores::signing::LEAST_SPACE;
+
+/// Repeats the request while merges make room.
+fn settled(kv: &mut Program, request: &Value) -> Value {
+    eventually("merges have made what room they can", || {
+        Some(kv.call(request.clone())).filter(|answer| answer["error"] != "unavailable")
+    })
+}
+
+#[test]
+fn a_volume_with_the_least_space_serves_on_when_full_and_can_be_emptied() {
+    let mesh = with_hosts(3);
+    let mut command = on_host(&mesh, "kv", "ledger", 0);
+    let mut kv = Program::start(command.args(["--space", &LEAST_SPACE.0.to_string()])).booted();
+    let value = "x".repeat(500_000);
+    let put = |key: usize| json!({"op": "put", "key": key.to_string(), "value": value});
+
+    let mut answers = (0..).map(|key| (key, settled(&mut kv, &put(key))));
+    let (keys, refusal) = answers.find(|(_, answer)| answer["ok"] == false).unwrap();
+    assert_eq!(refusal["error"], "too_large", "{refusal}");
+
+    for key in 0..keys {
+        let answer = settled(&mut kv, &json!({"op": "delete", "key": key.to_string()}));
+        assert_eq!(answer["ok"], true, "{answer}");
+    }
+    assert_eq!(settled(&mut kv, &put(0))["ok"], true);
+}
