@@ -109,6 +109,14 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z166](Z166-a-full-mount-cannot-remove-files.md) | A mounted volume on a full disk cannot remove files. | open | |
 | [Z167](Z167-large-sql-on-a-full-disk.md) | On a full disk, a large `DELETE` is never taken, and a sort stays in memory. | open | |
 | [Z168](Z168-calls-time-out-on-a-nearly-full-disk.md) | Calls time out on a nearly full disk. | open | |
+| [Z140](Z140-spares-undid-a-freeze.md) | Spares undid a freeze, so a volume booted old or empty, and the frozen copies were deleted. | fixed | `spares_do_not_vouch_for_a_head_that_the_homes_know_to_be_behind` |
+| [Z141](Z141-damaged-segments-were-counted.md) | `volume copies` counted segments that were damaged while their store was stopped. | fixed, but for silent rot | `a_restart_doubts_exactly_the_segments_that_have_changed_since_they_were_hashed` |
+| [Z142](Z142-a-retired-volumes-standby-never-ended.md) | A retired volume's standby never ended. | fixed | `a_standby_ends_once_its_volume_is_retired` |
+| [Z143](Z143-a-small-space-filled-for-good.md) | A volume with copies and a small space filled, and then could not delete. | fixed | `a_volume_with_the_least_space_serves_on_when_full_and_can_be_emptied` |
+| [Z144](Z144-stores-asked-a-cell-that-was-gone.md) | A stopped volume's stores asked a cell that was gone, and never mended. | fixed for `cell give-up` | `a_cell_is_not_given_up_while_the_stores_of_a_stopped_volume_need_it` |
+| [Z145](Z145-stores-believe-a-retired-signing-key.md) | Stores believe a retired signing key. | open | |
+| [Z146](Z146-stray-files-stop-a-stores-mending.md) | Stray files stop one store's mending. | open | |
+| [Z147](Z147-a-lost-record-is-not-counted.md) | `volume copies --fewer-than` omits a volume whose record a recovery has lost. | open | |
 | [K101](K101-a-recovery-from-old-logs.md), [A08](A08-log-cut-short.md), [A17](A17-an-abandoned-founding-is-finished.md), [K03](K03-verdicts-counted-only-the-configs-seats.md), [K30](K30-giving-up-a-cell-forgot-its-revocations.md), [K104](K104-a-revocation-missed-a-cell-that-old-tools-moved-to.md), [K105](K105-a-given-up-cell-gave-a-name-a-second-volume.md), [F62](F62-a-withdrawn-revocation-blocks-a-recovery.md), [X113](X113-an-older-sqlite-added-other-digits-to-an-image.md), [A12](A12-fenced-write-stopped-a-loader.md) | Each needs a fact that no surviving party has, a compromised cell, or a wrong word from the operator. | limits | [The page of limits](../../docs/understand/limits.md) names them. |
 
 ## The work on 0.6

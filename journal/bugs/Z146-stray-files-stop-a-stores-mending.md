@@ -1,0 +1,16 @@
+# Stray files stop a store's mending
+
+Status: open
+Found by: putting wrong files into one real store's directory
+
+**How it showed.** Each of these left the volume with two copies, also after the store's restart. The program was not disturbed.
+
+| Put there | The store says |
+|---|---|
+| Another volume's logs, with higher counters | That the mesh has lost writes |
+| A copy of the log, named after a later write of that log | That it is fetching, until the volume starts another log |
+| A directory, a pipe, a link or an unreadable file in a log's place | That its disk fails |
+
+**Cause.** With no key, a store cannot tell a foreign log from evidence. It looks for a head only in the last log whose name allows it. And it removes nothing that it did not make.
+
+**A fix.** For the second, look in earlier logs too. The first needs the volume's id in a log's clear header.
