@@ -114,8 +114,8 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z142](Z142-a-retired-volumes-standby-never-ended.md) | A retired volume's standby never ended. | fixed | `a_standby_ends_once_its_volume_is_retired` |
 | [Z143](Z143-a-small-space-filled-for-good.md) | A volume with copies and a small space filled, and then could not delete. | fixed | `a_volume_with_the_least_space_serves_on_when_full_and_can_be_emptied` |
 | [Z144](Z144-stores-asked-a-cell-that-was-gone.md) | A stopped volume's stores asked a cell that was gone, and never mended. | fixed for `cell give-up` | `a_cell_is_not_given_up_while_the_stores_of_a_stopped_volume_need_it` |
-| [Z145](Z145-stores-believe-a-retired-signing-key.md) | Stores believe a retired signing key. | open | |
-| [Z146](Z146-stray-files-stop-a-stores-mending.md) | Stray files stop one store's mending. | open | |
+| [Z145](Z145-stores-believe-a-retired-signing-key.md) | Stores believed a retired signing key. | fixed for known volumes | `a_store_has_no_link_with_a_launch_below_its_signer_floor` |
+| [Z146](Z146-stray-files-stop-a-stores-mending.md) | Stray files stop one store's mending. | partly fixed | `a_stray_log_does_not_hide_the_head` |
 | [Z147](Z147-a-lost-record-is-not-counted.md) | `volume copies --fewer-than` omits a volume whose record a recovery has lost. | open | |
 | [K101](K101-a-recovery-from-old-logs.md), [A08](A08-log-cut-short.md), [A17](A17-an-abandoned-founding-is-finished.md), [K03](K03-verdicts-counted-only-the-configs-seats.md), [K30](K30-giving-up-a-cell-forgot-its-revocations.md), [K104](K104-a-revocation-missed-a-cell-that-old-tools-moved-to.md), [K105](K105-a-given-up-cell-gave-a-name-a-second-volume.md), [F62](F62-a-withdrawn-revocation-blocks-a-recovery.md), [X113](X113-an-older-sqlite-added-other-digits-to-an-image.md), [A12](A12-fenced-write-stopped-a-loader.md) | Each needs a fact that no surviving party has, a compromised cell, or a wrong word from the operator. | limits | [The page of limits](../../docs/understand/limits.md) names them. |
 

@@ -1,12 +1,22 @@
-# Stores believe a retired signing key
+# Stores believed a retired signing key
 
-Status: open
-Found by: reading where stores meet floors. It was not shown on real processes.
+Status: fixed for the volumes that a store knows, and otherwise open
+Found by: reading where stores meet floors. The fix was tested without processes.
 
-**Cause.** A store checks that a manifest's key was once delegated, but knows no signer floor. So a leaked key keeps its power over stores after it is retired.
+**Cause.** A store checked that a manifest's key was once delegated, but knew no signer floor. So a leaked key kept its power over stores after it was retired.
 
-**What it allows.** With one host, the thief can add volumes or raise spaces until the stores have no capacity left. With three hosts, even in one zone, the thief can sign
-a later group of those and a false store that says it holds everything. Honest stores then give up their copies of any volume that has not been written under a later key.
+**What it allowed.** With one host, the thief could raise any volume's space or change its group. By reading, three hosts of one zone were enough to
+destroy a volume that had not been written under a later key. The thief would sign a later group of those hosts, and a false store that says it holds everything. Honest stores would then give up their copies.
 
-**A fix.** Each host tells its store the floor, as it tells its platform. That needs no signature, since a host can already destroy its own store. The store then refuses
-links below the floor, and takes such a manifest only from its own disk or for a volume that it does not know.
+With a hostile node's host too, a launch could have a store read the head from a false cell, which says that the volume is destroyed.
+
+**Fix.** There are three rules.
+
+- A store leaves only on the word of homes that span two zones of every group that it knows.
+- A manifest from an older key than the store's own adds no group and no space to a known volume.
+- A host tells its store its platform's floor, and the store has no link with a launch below that. This needs no signature, since a host can already destroy its own store.
+
+**What is left.** A store still takes such a manifest from a peer for a volume that it does not know. Otherwise an empty store could never mend a volume that has been idle since the key was replaced.
+
+**Tests.** `a_store_does_not_leave_on_the_word_of_strangers_alone`, `a_key_older_than_the_stores_own_raises_no_quota_unless_the_mesh_accepts_its_launch` and
+`a_store_has_no_link_with_a_launch_below_its_signer_floor`

@@ -1,6 +1,6 @@
 # Stray files stop a store's mending
 
-Status: open
+Status: open, but for the second case
 Found by: putting wrong files into one real store's directory
 
 **How it showed.** Each of these left the volume with two copies, also after the store's restart. The program was not disturbed.
@@ -11,6 +11,6 @@ Found by: putting wrong files into one real store's directory
 | A copy of the log, named after a later write of that log | That it is fetching, until the volume starts another log |
 | A directory, a pipe, a link or an unreadable file in a log's place | That its disk fails |
 
-**Cause.** With no key, a store cannot tell a foreign log from evidence. It looks for a head only in the last log whose name allows it. And it removes nothing that it did not make.
+**Cause.** With no key, a store cannot tell a foreign log from evidence. It looked for a head only in the last log whose name allows it. And it removes nothing that it did not make.
 
-**A fix.** For the second, look in earlier logs too. The first needs the volume's id in a log's clear header.
+**Fix.** A store now looks in earlier logs too, which `a_stray_log_does_not_hide_the_head` tests. The first case would need the volume's id in a log's clear header.

@@ -50,6 +50,8 @@ pub enum Untrusted {
     OutsideGroup(&'static str),
     #[error("the store's security version or signing key is retired")]
     RetiredStore,
+    #[error("the key that signed its manifest is retired")]
+    RetiredSigner,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

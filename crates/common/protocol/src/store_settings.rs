@@ -20,6 +20,9 @@ pub struct StoreSettings {
     /// The bytes that volumes' quotas are reserved from. By default, the filesystem's size.
     #[serde(default)]
     pub capacity: Option<u64>,
+    /// Signing keys with a lower serial are retired. A host that lies harms only its own store.
+    #[serde(default)]
+    pub signer_floor: u32,
 }
 
 /// Where each machine's store listens. As text it is `KEY=ADDRESS,KEY=ADDRESS`.

@@ -34,6 +34,7 @@ pub(crate) struct StoreShell {
     core: StoreCore,
     credentials: Arc<Credentials>,
     addresses: StoreAddresses,
+    signer_floor: u32,
     poll: Poll,
     listener: TcpListener,
     may_accept: bool,
@@ -78,6 +79,7 @@ impl StoreShell {
             core,
             credentials,
             addresses: settings.stores.clone(),
+            signer_floor: settings.signer_floor,
             poll,
             listener,
             may_accept: true,
@@ -176,7 +178,7 @@ impl StoreShell {
             else {
                 return self.may_accept = false;
             };
-            let link = StoreLink::accept(&self.credentials);
+            let link = StoreLink::accept(&self.credentials).with_signer_floor(self.signer_floor);
             _ = self.links.accept(caller, link, self.poll.registry(), self.now);
             self.links.crowding().into_iter().for_each(|token| self.drop_link(token));
         }
@@ -311,7 +313,8 @@ impl StoreShell {
             }
             StoreOutput::Dial(machine) => {
                 let dialled = self.addresses.0.get(&machine).and_then(|&address| {
-                    let link = StoreLink::dial(&self.credentials, machine);
+                    let link = StoreLink::dial(&self.credentials, machine)
+                        .with_signer_floor(self.signer_floor);
                     self.links.dial(machine, address, link, self.poll.registry()).ok()
                 });
                 if dialled.is_none() {

@@ -136,12 +136,19 @@ impl StoreJob {
         let host = StoreHost::named(&mesh, &self.machine)?;
         let agent = mesh.config.agent.listen.as_ref();
         let agent = agent.ok_or_else(|| invalid!("the config has no `listen` under [agent]"))?;
+        let signer_floor = match tallyguard_platform::ping(host.key, PLATFORM_TIMEOUT) {
+            Err(error @ LaunchError::NoPlatform(_)) => {
+                Err(unavailable!("{error}; start `tallyguard platform` there"))
+            }
+            answer => answer.context("cannot ask the platform for its signer floor"),
+        }?;
         let settings = StoreSettings {
             agent: tallyguard_daemon::resolve(agent)?,
             listen: listen_address(&host.store, self.bind)?,
             metrics: self.metrics,
             stores: StoreHosts::with_keys_in(&mesh).addresses(),
             capacity: Some(host.capacity.0),
+            signer_floor,
         };
         let manifest = SignedManifest::load(&self.manifest)?;
         if manifest.unverified().role != Role::Store {
@@ -161,12 +168,8 @@ impl StoreJob {
             stdio: [its_input.as_fd(), log.as_fd(), log.as_fd()],
             timeout: PLATFORM_TIMEOUT,
         };
-        let enclave = match tallyguard_platform::launch(host.key, launch) {
-            Err(error @ LaunchError::NoPlatform(_)) => {
-                Err(unavailable!("{error}; start `tallyguard platform` there"))
-            }
-            launched => launched.with_context(|| format!("cannot launch {:?}", self.manifest)),
-        }?;
+        let enclave = tallyguard_platform::launch(host.key, launch)
+            .with_context(|| format!("cannot launch {:?}", self.manifest))?;
         Ok(StoreLaunch { enclave, input, told: settings.stores, started: Instant::now() })
     }
 }

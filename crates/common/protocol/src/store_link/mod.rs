@@ -109,6 +109,15 @@ impl StoreLink {
         Self::open(&key, Standpoint::of(store), token, LinkStep::DiallersKey)
     }
 
+    /// Refuses a far end whose manifest was signed by a key below this serial. Call it before the first `receive`.
+    #[must_use]
+    pub fn with_signer_floor(mut self, floor: u32) -> Self {
+        if let LinkPhase::Opening(opening) = &mut self.phase {
+            opening.standpoint.signer_floor = floor;
+        }
+        self
+    }
+
     fn open(
         key: &[u8; 32],
         standpoint: Standpoint,

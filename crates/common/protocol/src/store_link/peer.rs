@@ -45,6 +45,7 @@ impl LinkPeer {
 pub(super) struct Standpoint {
     authority: Authority,
     kind: EndKind,
+    pub signer_floor: u32,
 }
 
 enum EndKind {
@@ -61,11 +62,11 @@ impl Standpoint {
             Role::ProgramWithCopies(.., copies) => EndKind::Program(machine, copies.clone().into()),
             _ => EndKind::Visitor,
         };
-        Self { authority: manifest.origin.authority.clone(), kind }
+        Self { authority: manifest.origin.authority.clone(), kind, signer_floor: 0 }
     }
 
     pub fn of_a_visitor(authority: &Authority) -> Self {
-        Self { authority: authority.clone(), kind: EndKind::Visitor }
+        Self { authority: authority.clone(), kind: EndKind::Visitor, signer_floor: 0 }
     }
 
     pub fn attest(&self, token: &Token, remote_key: Option<&[u8]>) -> Result<LinkPeer, Untrusted> {
@@ -80,6 +81,9 @@ impl Standpoint {
         let verified = token.verify(&self.authority)?;
         check_holder(verified)?;
         let Identity { manifest, signer_serial, machine, key } = *verified;
+        if signer_serial < self.signer_floor {
+            return Err(Untrusted::RetiredSigner);
+        }
         let (launch, security_version) = (key.owner_id(), manifest.security_version);
         let store = LinkPeer::Store(StorePeer { machine, launch });
         match (&self.kind, &manifest.role) {

@@ -134,6 +134,20 @@ fn a_program_believes_no_store_below_its_floors() {
 }
 
 #[test]
+fn a_store_has_no_link_with_a_launch_below_its_signer_floor() {
+    let fleet = Fleet::new();
+    let store = fleet.store(0);
+    for (floor, outcome) in [(1, Ok(())), (2, Err(Untrusted::RetiredSigner.into()))] {
+        for caller in [fleet.program(1), fleet.store(1)] {
+            let mut far = StoreLink::accept(&store).with_signer_floor(floor);
+            assert_eq!(pump(&mut StoreLink::dial(&caller, fleet.key(0)), &mut far)[1], outcome);
+        }
+        let mut near = StoreLink::dial(&store, fleet.key(1)).with_signer_floor(floor);
+        assert_eq!(pump(&mut near, &mut StoreLink::accept(&fleet.store(1)))[0], outcome);
+    }
+}
+
+#[test]
 fn a_recording_opens_no_link_and_no_message_arrives_twice() {
     let fleet = Fleet::new();
     let store = fleet.store(0);

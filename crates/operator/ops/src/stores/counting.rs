@@ -62,7 +62,9 @@ impl CopyCount {
 pub fn registered_with_copies(mesh: &MeshDir, name: &str) -> Result<RegisteredCopies> {
     let (_, entry) = crate::volumes::registered(mesh, &[name.into()])?.remove(0);
     let copies = entry.copies.ok_or_else(|| {
-        invalid!("volume {name:?} has one copy, which is wherever its --disk is, and no stores")
+        invalid!(
+            "volume {name:?} has one copy, which is wherever its --disk is, or has been retired"
+        )
     })?;
     Ok(RegisteredCopies { name: name.into(), home: entry.home, copies })
 }
