@@ -191,7 +191,8 @@ impl Dir {
         let in_place = match look_up(CWD, path) {
             Ok((found, _)) if *reachable => found == *id,
             Err(Errno::NOENT) if *reachable => false,
-            _ => path_of(fd)? == *path,
+            // One that was deleted before it was opened has had its present path all along.
+            _ => path_of(fd)? == *path && rustix::fs::fstat(fd)?.st_nlink > 0,
         };
         let why = || format!("the directory {path:?} has been deleted, moved or replaced");
         if in_place { Ok(()) } else { Err(io::Error::new(ErrorKind::NotFound, why())) }
@@ -385,6 +386,15 @@ mod tests {
             mishap(&path);
             assert_eq!(dir.check_in_place().unwrap_err().kind(), ErrorKind::NotFound);
         }
+    }
+
+    #[test]
+    fn a_directory_that_is_deleted_while_it_is_handed_over_is_not_in_place() {
+        let scratch = tempfile::tempdir().unwrap();
+        let handed = File::open(scratch.path()).unwrap();
+        scratch.close().unwrap();
+        let dir = Dir::from_fd(handed.into()).unwrap();
+        assert_eq!(dir.check_in_place().unwrap_err().kind(), ErrorKind::NotFound);
     }
 
     #[test]
