@@ -84,8 +84,9 @@ impl CopiesWorld {
         let shelves = self.every_shelf();
         let seen = state.read_through(&shelves, body);
         let sought = shelves.sought.into_inner().unwrap();
-        if let Err(error) = &seen {
-            self.audit_failed_read(id, error);
+        // Only a successor may take a reader's segments away.
+        if let (Err(error), true) = (&seen, self.owner() == Some(id)) {
+            self.violate(format!("a read of program {id} failed for no good reason: {error}"));
         }
         if let Some(SoughtBlock { file, offset, length, hash }) = self.rng.any(sought) {
             let ticket = self.cores(id).copies.read_block(file, offset, length, hash);
@@ -111,15 +112,7 @@ impl CopiesWorld {
             Ok(bytes) if has_hash(&bytes, read.hash) => self.reach("A block came over a link"),
             Ok(_) => self.violate(format!("program {id} was given a wrong block")),
             // The instance has ended.
-            Err(error) if error.kind() == io::ErrorKind::TimedOut => {}
-            Err(error) => self.audit_failed_read(id, &error),
-        }
-    }
-
-    /// Only a successor may take a reader's segments away.
-    fn audit_failed_read(&mut self, id: usize, error: &dyn std::fmt::Display) {
-        if self.owner() == Some(id) {
-            self.violate(format!("a read of program {id} failed for no good reason: {error}"));
+            Err(_) => {}
         }
     }
 }

@@ -6,11 +6,13 @@ use super::sweep_copies;
 use super::world::{CopiesPlan, CopiesWorld, MESH};
 use crate::rng::{SeededRng, ms};
 use crate::world::Checked;
+use std::io::ErrorKind;
 use std::ops::Range;
 use std::time::Duration;
+use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::planted::Bug;
 use tallyguard_sdk::instance::Purpose;
-use tallyguard_sdk::{Code, FileKind, SpillLimits};
+use tallyguard_sdk::{Code, FileKind, FileName, SpillLimits};
 
 const SEEDS: Range<u64> = 0..300;
 /// For a script, whose seeds only vary the delays and the group.
@@ -390,6 +392,48 @@ fn a_volume_that_every_store_has_lost_is_refused_for_the_right_reason() {
             world.run_for(ms(3000))?;
         }
         Ok(())
+    });
+}
+
+/// The homes are frozen, and two spares hold the head that the recovery went back to.
+#[test]
+fn spares_that_answer_before_their_homes_do_not_outvote_them() {
+    holds(|world| {
+        let homes = world.homes();
+        let owner = world.write_alone(homes[0])?;
+        let (old, disk) = (world.mesh.record, world.stores.shelf(homes[0]).snapshot());
+        (0..3).try_for_each(|_| world.write(owner))?;
+        world.await_three_copies()?;
+        world.kill(owner);
+        world.expects_an_alarm = true;
+        world.recover(old);
+        for spare in (0..world.hosts.len()).filter(|host| !homes.contains(host)) {
+            world.stop_store(spare, world.now);
+            world.stores.shelf(spare).restore(&disk);
+        }
+        world.run_for(ms(500))?;
+        homes.into_iter().for_each(|home| world.cut(home, MESH, world.now + ms(500)));
+        match world.refusal_on((homes[0] + 3) % world.hosts.len()) {
+            Some(Code::MeshBehind) => Ok(()),
+            ended => Err(format!("it ended {ended:?}")),
+        }
+    });
+}
+
+#[test]
+fn a_block_that_every_store_has_wrong_is_called_damaged_only_when_its_reader_gives_up() {
+    holds(|world| {
+        let owner = world.write_alone(0)?;
+        let file = FileName { counter: 1, kind: FileKind::Segment { serial: 0 } };
+        let ticket = world.cores(owner).copies.read_block(file, 0, 10, Hash([0; 32]));
+        let at_once = world.cores(owner).copies.read_block(file, 0, 10, Hash([0; 32]));
+        let at_once = world.cores(owner).copies.give_up(at_once).kind();
+        // An answer to a read that the world does not know of would panic.
+        world.run_for(ms(2000))?;
+        match (at_once, world.cores(owner).copies.give_up(ticket).kind()) {
+            (ErrorKind::TimedOut, ErrorKind::InvalidData) => Ok(()),
+            kinds => Err(format!("the reads ended {kinds:?}")),
+        }
     });
 }
 

@@ -1,4 +1,7 @@
 //! Reads of segments' blocks. Each goes to one store, and to the next if that is slow or wrong.
+//!
+//! A store that has just started, or is mending, gives nothing for now. So a read goes round the stores once a tick
+//! until its reader gives up, and only then is the block called damaged.
 
 use super::links::{BlockTicket, CopiesOutput, GroupLinks, LinkUse, StoreLinkId, StoreSet};
 use super::range::RangeRead;
@@ -27,8 +30,9 @@ struct WantedBlock {
     range: Range<u64>,
     hash: Hash,
     attempts: SmallVec<[RangeRead; 1]>,
-    /// These have given wrong bytes, or too few.
+    /// These have given wrong bytes or too few: in this round, and ever.
     failed: StoreSet,
+    suspected: StoreSet,
 }
 
 impl BlockReads {
@@ -41,8 +45,8 @@ impl BlockReads {
     ) -> BlockTicket {
         let ticket = BlockTicket(self.next_ticket);
         self.next_ticket += 1;
-        let (attempts, failed) = Default::default();
-        self.reads.insert(ticket, WantedBlock { file, range, hash, attempts, failed });
+        let (attempts, failed, suspected) = Default::default();
+        self.reads.insert(ticket, WantedBlock { file, range, hash, attempts, failed, suspected });
         self.hedge(ticket, links);
         ticket
     }
@@ -53,18 +57,26 @@ impl BlockReads {
         }
     }
 
-    pub fn cancel(&mut self, ticket: BlockTicket) {
-        self.reads.remove(&ticket);
+    pub fn give_up(&mut self, ticket: BlockTicket, links: &GroupLinks) -> io::Error {
+        match self.reads.remove(&ticket) {
+            Some(block) if links.all().without(block.suspected).is_empty() => {
+                let why = "no store of the volume's group has a sound copy of the block";
+                io::Error::new(io::ErrorKind::InvalidData, why)
+            }
+            _ => no_store_answered(),
+        }
     }
 
     pub fn link_down(&mut self, link: StoreLinkId) {
-        self.reads.values_mut().for_each(|block| block.attempts.retain(|it| it.link != link));
+        for block in self.reads.values_mut() {
+            block.attempts.retain(|it| it.link != link);
+            block.suspected.set(link.store, false);
+        }
     }
 
     /// A store that failed may have mended the file since.
     pub fn tick(&mut self) {
-        let stuck = self.reads.values_mut().filter(|block| block.attempts.is_empty());
-        stuck.for_each(|block| block.failed = StoreSet::default());
+        self.reads.values_mut().for_each(|block| block.failed = StoreSet::default());
     }
 
     pub fn hear_bytes(
@@ -84,8 +96,8 @@ impl BlockReads {
     pub fn drive(&mut self, links: &mut GroupLinks) {
         let slow = &mut self.slow;
         self.reads.retain(|&ticket, block| {
-            let Some(result) = block.drive(slow, links) else { return true };
-            links.outputs.push_back(CopiesOutput::Block(ticket, result));
+            let Some(bytes) = block.drive(slow, links) else { return true };
+            links.outputs.push_back(CopiesOutput::Block(ticket, Ok(bytes)));
             false
         });
     }
@@ -97,7 +109,7 @@ impl BlockReads {
     }
 }
 
-pub(super) fn no_store_answered() -> io::Error {
+fn no_store_answered() -> io::Error {
     io::Error::new(io::ErrorKind::TimedOut, "no store gave the block in time")
 }
 
@@ -119,11 +131,7 @@ impl WantedBlock {
         self.attempts.extend(link.map(start));
     }
 
-    fn drive(
-        &mut self,
-        slow: &mut StoreSet,
-        links: &mut GroupLinks,
-    ) -> Option<io::Result<Vec<u8>>> {
+    fn drive(&mut self, slow: &mut StoreSet, links: &mut GroupLinks) -> Option<Vec<u8>> {
         while let Some(at) = self.attempts.iter().position(RangeRead::has_ended) {
             let attempt = self.attempts.remove(at);
             let link = attempt.link;
@@ -132,17 +140,14 @@ impl WantedBlock {
             };
             if let Some(bytes) = attempt.into_bytes().filter(is_right) {
                 self.attempts[..at].iter().for_each(|it| slow.set(it.link.store, true));
-                return Some(Ok(bytes));
+                return Some(bytes);
             }
             self.failed.set(link.store, true);
-            if links.member(link.store).is_holder {
+            if links.member(link.store).is_holder && !self.suspected.contains(link.store) {
                 links.suspect(link, self.file);
             }
+            self.suspected.set(link.store, true);
             self.ask_another(*slow, links);
-        }
-        if links.all().without(self.failed).is_empty() {
-            let why = "no store of the volume's group has a sound copy of the block";
-            return Some(Err(io::Error::new(io::ErrorKind::InvalidData, why)));
         }
         if self.attempts.is_empty() {
             self.ask_another(*slow, links);

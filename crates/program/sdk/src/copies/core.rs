@@ -1,7 +1,7 @@
 //! The disk over stores as a state machine: no socket, clock or randomness.
 
 use super::appends::{AppendQuorums, NewAppend};
-use super::blocks::{BlockReads, no_store_answered};
+use super::blocks::BlockReads;
 use super::boot_files::CheckedFiles;
 use super::links::{BlockTicket, CopiesOutput, GroupLinks, LinkUse, StoreLinkId};
 use super::presence::OwnerPresence;
@@ -137,7 +137,7 @@ impl CopiesCore {
         }
     }
 
-    /// Starts to read part of a segment. It waits for as long as some store may yet have the right bytes.
+    /// Starts to read part of a segment. It goes on asking until it has the right bytes, or is given up.
     pub fn read_block(
         &mut self,
         file: FileName,
@@ -158,10 +158,10 @@ impl CopiesCore {
         self.blocks.hedge(ticket, &mut self.links);
     }
 
-    /// Stops waiting for a block, and returns the error for its reader.
+    /// Stops waiting for a block, and returns the error for its reader. That is `TimedOut`, unless every
+    /// store has given wrong bytes or none.
     pub fn give_up(&mut self, ticket: BlockTicket) -> std::io::Error {
-        self.blocks.cancel(ticket);
-        no_store_answered()
+        self.blocks.give_up(ticket, &self.links)
     }
 
     /// The store at the far end of a link that was dialled has proved itself.

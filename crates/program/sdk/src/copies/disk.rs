@@ -212,7 +212,7 @@ impl Disk for CopiesDisk {
             state = self.0.lock();
             if left <= patience {
                 state.readers.remove(&ticket);
-                return Err(state.core.give_up(ticket));
+                return answer.try_recv().unwrap_or_else(|_| Err(state.core.give_up(ticket)));
             }
             state.core.hedge(ticket);
             patience *= 2;

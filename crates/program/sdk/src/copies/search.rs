@@ -94,10 +94,7 @@ impl HeadSearch {
             self.fetch(files, links);
         }
         let vouchers = self.those(|standing| !matches!(standing, StoreStanding::Lacks(_)));
-        // A spare may have copied a head that its zone's home knows to be behind.
-        let frozen = self.lacking(Shortfall::Frozen);
-        let is_frozen = |zone| frozen.iter().any(|store| links.member(store).zone == zone);
-        let vouchers = vouchers.without(links.those(|member| is_frozen(member.zone)));
+        let vouchers = vouchers.without(self.doubted(links));
         let is_vouched_for = links.span_two_zones(vouchers)
             || Bug::BootNeedsOneReceipt.is_planted() && !vouchers.is_empty();
         if let Some(needs) = files.whole().filter(|_| is_vouched_for) {
@@ -105,6 +102,19 @@ impl HeadSearch {
         }
         let have_all_spoken = links.linked().without(self.those(|_| true)).is_empty();
         self.is_passed().filter(|_| have_all_spoken).map(DiskReply::Lacking)
+    }
+
+    /// A spare may have copied a head that its zone's home knows to be behind. So a frozen store cancels its
+    /// zone, and while no home has given a receipt, each spare waits to hear from its own, if that can be reached.
+    fn doubted(&self, links: &GroupLinks) -> StoreSet {
+        let holders = self.those(|standing| !matches!(standing, StoreStanding::Lacks(_)));
+        let has_spoken = self.those(|it| it != StoreStanding::Lacks(Shortfall::Mending));
+        let silent_homes = match holders.iter().any(|store| links.member(store).is_home) {
+            true => StoreSet::default(),
+            false => links.those(|it| it.is_home && !it.is_unreachable()).without(has_spoken),
+        };
+        let doubters = || self.lacking(Shortfall::Frozen).iter().chain(silent_homes.iter());
+        links.those(|member| doubters().any(|store| links.member(store).zone == member.zone))
     }
 
     fn fetch(&mut self, files: &CheckedFiles, links: &mut GroupLinks) {
