@@ -50,7 +50,6 @@ fn seeds_catch_each_bug_of_the_owners() {
         (Bug::TakenCountsAsAReceipt, "fewer than two zones"),
         (Bug::BlockIsNotHashed, "a wrong block"),
         (Bug::BootTakesAnyBytes, "for no good reason"),
-        (Bug::SilentStoreLacksTheHead, "for no good reason"),
     ] {
         is_caught(|seed| run(seed).1, bug, symptom);
     }
@@ -354,7 +353,7 @@ fn one_stores_junk_or_silence_neither_refuses_nor_slows_a_boot() {
 
 #[test]
 fn a_volume_that_every_store_has_lost_is_refused_for_the_right_reason() {
-    holds(|world| {
+    holds_only_without(Bug::SilentStoreLacksTheHead, "and not Some(Unavailable)", |world| {
         let (homes, volume) = (world.homes(), world.volume.id());
         let owner = world.write_alone(homes[0])?;
         let old = homes.map(|home| world.stores.shelf(home).snapshot());

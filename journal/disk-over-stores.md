@@ -1,0 +1,75 @@
+# The SDK's disk over stores
+
+## The problem
+
+With copies, a volume's core keeps its one interface to a disk, and [`copies`](../crates/program/sdk/src/copies/mod.rs) implements that over three to six stores. It is on the path of every write.
+It must also boot from stores of which any one may be silent or wrong, and tell a standby when to take over.
+
+## What we chose
+
+| Question | Options | Why |
+|---|---|---|
+| Which store a boot reads | The nearest, and the next after a timer; **all that have given receipts, and the first right copy wins** | A store that drips its bytes beats any timer. The race has none, and only the winner is hashed. It costs up to three times a boot's bytes, which are one table and its logs. |
+| When the core sees a file | As it arrives; **once it is whole and has led to the head** | Otherwise one store's junk is the core's `corrupt`. A later head reuses what was checked. |
+| When a listing fails | After a timer; **only on the stores' answers** | With a timer and a moving head, slow stores never answer in time. The boot's own timeout is the only one, and arriving bytes excuse it. |
+| Who reads the receipts | A thread for the stores; **the poll of the link to the agent** | A blocked caller then sends, reads the receipts and reads the ack itself. |
+| Who sends beats | That poll's thread; **a thread of their own** | The first can wait for the volume's lock, so a long transaction would lose the volume. |
+| How an owner knows that it reaches a store | An echo of each beat; **its link is up** | An echo doubles an idle volume's packets. TCP ends a silent link after 3 s, which delays only the takeover from an owner that still reaches most stores. |
+| A standby | It follows the log; **it holds nothing, and asks for no ticks** | With segments a boot reads little, and a fleet has two standbys for each volume. |
+| After a cell's outage | Wait for the owner's next resend; **the store says `Missed`** | The owner's pause grows to 2 s, and a store allows half a second. Every busy volume would have changed hands. |
+
+## The roofline of a write
+
+One caller, with values of 200 bytes. The counts are by `strace -c` over about 1,000 writes.
+
+| For each write | The least | One copy | Three copies |
+|---|---|---|---|
+| Syncs before the advance | 3, side by side | 1 | 3, side by side |
+| Messages between the program and stores | 6 | 0 | 6, since a store sends `Taken` and its receipt together |
+| The program's sends and receives | 4 and 4 | 1 and 1 | 4.05 and 3.96 |
+| All of the program's system calls | 11, with three polls | 22 | 18 |
+| One store's system calls | 5: a poll, a receive, a write, a sync and a send | | 17 |
+
+So syncs and messages are at the roofline, and the program makes fewer calls than with one copy, whose checks for damage are gone. What is left is in the store: five calls hand the write to a disk
+thread and back, and six look at the file's place. The wait can be no less than one copy's and a round trip between zones.
+
+`scripts/bench-copies` times this. **We have no figures from a quiet machine.** These are of a dev build, with the files in memory, on 32 cores that had a load of 270 from other work.
+
+| One run of 3 s | Writes a second | p50, µs | The program's CPU-µs a write | The three stores' |
+|---|---|---|---|---|
+| One copy, one caller | 953 | 702 | 115 | |
+| Three copies, one caller | 477 | 1,679 | 214 | 526 |
+| The same, with the local store frozen | 652 | 1,092 | 146 | 294 |
+| One copy, 256 callers | 67,752 | 3,150 | 5.5 | |
+| Three copies, 256 callers | 52,710 | 4,417 | 6.3 | 8.0 |
+
+Four more runs of the second row had a p50 of 933 to 1,178 µs, and 149 to 211 CPU-µs in the program. A lone write's cost is mostly wake-ups, of which the program had 4 to 5 and the stores 16.
+
+The link's thread often holds the poll for the third receipt when the next call begins, and then reads for that call too. The commit "Have a blocked caller wait for the pump, and then read for itself" cut
+the program's wake-ups from 4.8, 4.8, 4.4 and 5.5 to 4.2, 4.2, 3.8 and 4.2, in alternate runs. Neither the wait nor the CPU changed by more than the noise, and it makes every caller wait on one more lock, so we took it out again.
+
+## Takeovers
+
+The same run timed five of each, from the fault to the successor's first ack. The owner's own store was frozen with it.
+
+| The owner | ms |
+|---|---|
+| Is frozen | 801 to 935 |
+| Is killed, with 30 MB in its logs | 1,015 to 1,170 |
+| Closes its volume | 16 to 34 |
+
+Outages of the cell of 1.5, 3 and 5 s, with a write waiting, started none. In another run a volume of 300 MB passed from a killed host in 1.25 s, and its owner's memory had peaked at 105 MiB.
+
+## What the simulator found
+
+`tallyguard sim --copies` runs the real cores of the SDK and the stores. Its mesh is one record, since a real cell would cost most of each seed and is checked by the other seeds. It catches 13 planted bugs of the
+SDK's and 6 of the store's. It found these, and none lost a write that the mesh still had:
+
+- **A boot timed out while its files were arriving**, because a listing is one operation.
+- **An owner stalled for good.** Two zones filed a segment, and lost it one after the other before a record listed it. No store mends such a file, and the owner's beats kept standbys out. It now keeps the file until that record has its receipts.
+- **A sound block was called damaged**, when stores that had just started each gave no bytes. That verdict now waits for the read's timeout.
+- **Two spares vouched for a head that a recovery had gone back to**, although all three homes were frozen. A frozen store now cancels its zone, and spares alone wait for their homes. They do not wait for a home that cannot be reached.
+
+A real run found one more. A store whose directory was deleted just as it started held the dead directory for good.
+
+The simulator cannot wait inside a read. So merges and calls take their blocks straight from the stores' disks, and a sample of the calls' reads is made again over the links.
