@@ -39,9 +39,7 @@ pub struct TcpLink(Arc<Shared>);
 struct Shared {
     wire: Mutex<Wire>,
     inbox: OnceLock<Inbox>,
-    /// The one caller that reads, or is about to, has this. Nobody waits for it.
-    reading_caller: Mutex<()>,
-    /// Whoever has it reads the socket. The pump keeps it only while something has come, and never waits for it.
+    /// Whoever has it reads the socket. Nobody waits for it.
     reading: Mutex<SocketReader>,
     /// That of the reader's poll, which is itself a source of the pump's.
     sockets: Registry,
@@ -102,7 +100,6 @@ impl TcpLink {
             pump_waker: mio::Waker::new(poll.registry(), WAKE)?,
             bell: Arc::new(CallerBell { waker, may_sleep: AtomicBool::new(false) }),
             stores: OnceLock::new(),
-            reading_caller: Mutex::default(),
             reading: Mutex::new(SocketReader {
                 poll: sockets,
                 events: Events::with_capacity(8),
@@ -150,9 +147,7 @@ impl Link for TcpLink {
     }
 
     fn block_until(&self, has_ended: &mut dyn FnMut(&Waker) -> bool) {
-        let Ok(_alone) = self.0.reading_caller.try_lock() else { return sleep_until(has_ended) };
-        // The pump is often busy with the last write's third receipt, and would then read for this call too.
-        let Ok(mut reading) = self.0.reading.lock() else { return sleep_until(has_ended) };
+        let Ok(mut reading) = self.0.reading.try_lock() else { return sleep_until(has_ended) };
         let (may_sleep, waker) = (&self.0.bell.may_sleep, self.0.bell.clone().into());
         // A poll is never writable.
         self.0.wake_pump_when(Interest::WRITABLE);
