@@ -152,6 +152,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Who may be a store](groups-of-stores.md) | Where is a group signed, how does a store read heads, and how does a group change? |
 | | [The disk over stores](disk-over-stores.md) | How does a program write to, boot from and take over through its stores, and what does a write cost? |
 | | [Slow host disks](slow-host-disks.md) | What does a slow disk do to a volume with one copy? |
+| | [Copies under load](copies-at-scale.md) | What do lost hosts, slow disks and real power cuts do to three copies? |
 | | [Large volumes in the benchmark](benchmark-large-volumes.md) | Why did the fleet run late when it cloned 100 MB? |
 | | [The benchmark's fleet](benchmark-fleet.md) | How do 40,000 volumes on one machine stay out of the figures? |
 | | [The targets on one machine](one-machine-targets.md) | What do quorum writes gain and cost beside the leader? |
