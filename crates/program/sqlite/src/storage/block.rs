@@ -6,6 +6,7 @@ use std::ops::{Deref, DerefMut, Range};
 pub const BLOCK: usize = 4096;
 
 /// A block of plaintext, which is erased when it is dropped.
+#[derive(Clone)]
 pub struct PlainBlock(Box<[u8]>);
 
 impl PlainBlock {

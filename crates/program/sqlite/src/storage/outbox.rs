@@ -5,16 +5,21 @@ use super::sizes::DELETIONS_A_PIECE;
 use super::stored::{DatabaseKeys, Header, PlacedBlocks, StoredDatabase, StoredPlace};
 use std::collections::VecDeque;
 use tallyguard_sdk::limits::MAX_BACKLOG;
-use tallyguard_sdk::{Error, Pending, Volume};
+use tallyguard_sdk::{Error, Pending, Stall, TICK, Volume};
 
 /// A write waits for the disk and the mesh once this many are in flight.
 const MOST_IN_FLIGHT: usize = 16;
 /// It also waits if it would take them past this, so that it cannot fill the backlog.
 const MOST_BYTES_IN_FLIGHT: usize = MAX_BACKLOG / 4;
+/// Below this room the volume may refuse a write for now, so a copy of it is kept.
+const TIGHT_ROOM: usize = 4 * MAX_BACKLOG;
+/// How many ticks such a write waits for merges to free room.
+const MOST_TRIES: usize = 600;
 
 pub type Ack = Pending<()>;
 
 /// One write to the volume.
+#[derive(Clone)]
 pub struct StoredWrite {
     pub header: Header,
     pub blocks: PlacedBlocks,
@@ -34,11 +39,17 @@ pub struct Outbox {
     pub keys: DatabaseKeys,
     /// With the size of each.
     in_flight: VecDeque<(Ack, usize)>,
+    has_sent: bool,
 }
 
 impl Outbox {
     pub fn new(volume: &Volume, keys: &DatabaseKeys) -> Self {
-        Self { volume: volume.clone(), keys: keys.clone(), in_flight: VecDeque::new() }
+        Self {
+            volume: volume.clone(),
+            keys: keys.clone(),
+            in_flight: VecDeque::new(),
+            has_sent: false,
+        }
     }
 
     pub fn bytes_in_flight(&self) -> usize {
@@ -61,7 +72,30 @@ impl Outbox {
     }
 
     /// An error means that the volume did not take it. `meanwhile` runs under the volume's lock.
-    pub fn write(&self, write: StoredWrite, meanwhile: impl FnOnce()) -> Result<Ack, Error> {
+    pub fn write(&self, write: StoredWrite, meanwhile: impl FnMut()) -> Result<Ack, Error> {
+        match self.has_sent {
+            true => self.write_once_there_is_room(write, meanwhile),
+            false => self.write_now(write, meanwhile),
+        }
+    }
+
+    /// A transaction of many writes outruns the merges on a tight disk, and would again if it were repeated.
+    fn write_once_there_is_room(
+        &self,
+        write: StoredWrite,
+        mut meanwhile: impl FnMut(),
+    ) -> Result<Ack, Error> {
+        let tries = if self.volume.room_on_disk()? < TIGHT_ROOM { MOST_TRIES } else { 0 };
+        for _ in 0..tries {
+            match self.write_now(write.clone(), &mut meanwhile) {
+                Err(Error::Unavailable(Stall::MakingRoom)) => std::thread::sleep(TICK),
+                outcome => return outcome,
+            }
+        }
+        self.write_now(write, meanwhile)
+    }
+
+    fn write_now(&self, write: StoredWrite, meanwhile: impl FnOnce()) -> Result<Ack, Error> {
         let ack = self.volume.transact_reserved(|tx| {
             meanwhile();
             if write.is_deletion {
@@ -80,6 +114,7 @@ impl Outbox {
     pub fn send(&mut self, write: StoredWrite) -> Result<(), Error> {
         let bytes = write.bytes();
         self.wait_for_room(bytes)?;
+        self.has_sent = true;
         let ack = self.write(write, || ())?;
         self.in_flight.push_back((ack, bytes));
         Ok(())

@@ -1,8 +1,11 @@
 //! Transactions that outgrow every buffer, on a volume that spills, beside a plain SQLite.
 
 use crate::{Connection, open};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use tallyguard_sdk::protocol::Hash;
 use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
-use tallyguard_sdk::{Options, SpillLimits, Volume, blocking};
+use tallyguard_sdk::{Completion, Disk, DiskOp, FileName, Options, SpillLimits, Volume, blocking};
 
 const CONTENTS: &str =
     "SELECT count(*) || ':' || total(k * (length(v) + unicode(v) + unicode(substr(v, -1)))) FROM t";
@@ -173,4 +176,43 @@ fn the_next_launch_sweeps_what_a_commit_had_replaced() {
     let rig = rig.crash();
     assert_eq!(contents(&rig.db), expected);
     rig.assert_no_strays();
+}
+
+/// It takes every write, whatever room it claims.
+struct ClaimedRoom(MemoryDisk, Arc<AtomicU64>);
+
+impl Disk for ClaimedRoom {
+    fn submit(&self, op: DiskOp, done: Completion) {
+        self.0.submit(op, done);
+    }
+
+    fn room(&self) -> u64 {
+        self.1.load(SeqCst)
+    }
+
+    fn read_block(
+        &self,
+        file: FileName,
+        at: u32,
+        length: u32,
+        hash: Hash,
+    ) -> std::io::Result<Vec<u8>> {
+        self.0.read_block(file, at, length, hash)
+    }
+}
+
+#[test]
+fn a_large_transaction_waits_while_the_volume_makes_room() {
+    let Rig { mesh, disk, volume, db } = Rig::launch(MemoryMesh::new(1), MemoryDisk::default());
+    db.execute_batch("CREATE TABLE t AS SELECT 1 AS k, printf('%.900000c', 'a') AS v").unwrap();
+    volume.close().wait().unwrap();
+    let (room, timeout) = (Arc::new(AtomicU64::new(0)), std::time::Duration::from_secs(600));
+    let (disk, options) =
+        (ClaimedRoom(disk, room.clone()), Options { timeout, ..Options::default() });
+    let volume = blocking::Volume::open(mesh.launch("v"), disk, mesh.link(), options).unwrap();
+    // The volume asks again only once it has refused a write.
+    room.store(u64::MAX, SeqCst);
+    let db = open(volume.pipelined(), "db").unwrap();
+    db.execute_batch("UPDATE t SET v = upper(v)").unwrap();
+    assert_eq!(contents(&db), "1:900130.0");
 }
