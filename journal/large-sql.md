@@ -26,3 +26,6 @@ the data, where 0.6 had worked. A transaction now stays in one write for as long
 
 The crate's own tests shrink every buffer, so that a database of 1 MB takes the ways of a large one. They run random transactions beside a plain SQLite, with savepoints, rollbacks, `VACUUM`,
 three journal modes, three page sizes, crashes and old readers, and look for stray blocks after each.
+
+On real processes, a table of 700 MB was loaded, thinned by a tenth, rewritten, vacuumed and indexed, through `run sql` and through Python. The enclaves peaked at 358 and 363 MiB.
+After a restart, a Python cursor gave all 630,000 rows within 178 MiB. That was one run of each, on a busy machine, so it gives no times.

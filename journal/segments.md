@@ -26,6 +26,33 @@ compared that with redb on sealed pages, which wrote each small record 53 times,
 | When a failed read is reported | With the call's own confirmation; **with one that is asked for after the failure** | The first confirmation overlaps the read. A successor can claim and remove the file in between, and the alarm would be false. |
 | A range deletion | Edit the list of runs; **none** | The list is logged with whichever record comes next, so it must never change the contents. Blind deletions read nothing, and their count triggers merges. |
 
+## First figures
+
+These are single runs of [the `rivals` example](../lab/bench/examples/rivals/main.rs), in records a second. **They show only orders of magnitude.** The four engines ran at the same
+time on one disk, and the machine had 2 to 6 times as many busy threads as cores. That harms most whatever hands work between threads, as our confirmed reads do. Eight threads read,
+32 keys at a time, for 2 s from a cold cache. The mesh was in memory.
+
+| | Key-value | Sealed SQL | Plain SQLite | redb |
+|---|---|---|---|---|
+| **1 GB of 100-byte values** |
+| Sorted load | 348,000 | 342,000 | 219,000 | 187,000 |
+| Random updates | 198,000 | 13,000 | 17,000 | 12,000 |
+| Uneven reads | 48,000 | 35,000 | 396,000 | 234,000 |
+| Scan | 7,900,000 | 2,100,000 | 5,500,000 | 3,800,000 |
+| Peak memory, MiB | 326 | 330 | 139 | 260 |
+| **100 MB of 100-byte values** |
+| Random updates | 125,000 | 12,000 | 15,000 | 15,000 |
+| Uneven reads | 175,000 | 109,000 | 323,000 | 784,000 |
+| **1 GB of 1 MiB values** |
+| Sorted load | 97 | 81 | 59 | 123 |
+| Random updates | 87 | 189 | 312 | 136 |
+| Uneven reads | 1,700 | 790 | 8,000 | 6,900 |
+| Peak memory, MiB | 528 | 599 | 140 | 300 |
+
+The last row includes up to 256 MiB of answers that the readers had in flight, which the other two engines never hold. **Reads are the worst gap,** at an eighth of SQLite's where the
+target is a half, and nothing has been done about it yet. Each async miss looks in the cache, wakes a thread of the pool, looks again, and wakes its caller. Each read also takes the
+volume's lock at least twice. Time it on a quiet machine before changing either.
+
 ## What went wrong
 
 - A caller that cannot wait, such as the mount, was told of only two kinds of refusal. So a volume that was making room seemed to have passed a limit. The reason's own type now decides.
