@@ -33,24 +33,30 @@ One caller, with values of 200 bytes. The counts are by `strace -c` over about 1
 So syncs and messages are at the roofline, and the program makes fewer calls than with one copy, whose checks for damage are gone. What is left is in the store: five calls hand the write to a disk
 thread and back, and six look at the file's place. The wait can be no less than one copy's and a round trip between zones.
 
-`scripts/bench-copies` times this. **We have no figures from a quiet machine.** These are of a dev build, with the files in memory, on 32 cores that had a load of 270 from other work.
+`scripts/bench-copies` times this. These are three runs of 3 s each, of a release build on a quiet machine of 32 cores, with a `dev` mesh of five nodes. The host withheld at most 0.2 s of CPU in a run.
+All stores and nodes share one real disk, and no time passes between zones.
 
-| One run of 3 s | Writes a second | p50, µs | The program's CPU-µs a write | The three stores' |
+| On the disk | Writes a second | p50, µs | p99.9, µs | The three stores' CPU-µs a write |
 |---|---|---|---|---|
-| One copy, one caller | 953 | 702 | 115 | |
-| Three copies, one caller | 477 | 1,679 | 214 | 526 |
-| The same, with the local store frozen | 652 | 1,092 | 146 | 294 |
-| One copy, 256 callers | 67,752 | 3,150 | 5.5 | |
-| Three copies, 256 callers | 52,710 | 4,417 | 6.3 | 8.0 |
+| One copy, one caller | 984, 973, 920 | 995, 1,005, 1,060 | 2,256, 2,274, 2,703 | |
+| Three copies, one caller | 883, 808, 770 | 1,105, 1,214, 1,275 | 2,516, 2,545, 2,820 | 640, 668, 703 |
+| The same, with the local store frozen | 804, 859, 849 | 1,223, 1,141, 1,164 | 2,643, 4,315, 2,538 | 475, 429, 442 |
+| One copy, 256 callers | 138,850, 136,991, 127,397 | 1,754, 1,793, 1,901 | 4,844, 5,093, 5,274 | |
+| Three copies, 256 callers | 97,224, 94,932, 91,476 | 2,476, 2,522, 2,642 | 6,559, 6,376, 6,701 | 10.6, 10.7, 10.9 |
 
-Four more runs of the second row had a p50 of 933 to 1,178 µs, and 149 to 211 CPU-µs in the program. A lone write's cost is mostly wake-ups, of which the program had 4 to 5 and the stores 16.
+Copies add 0.11 to 0.22 ms to a lone write. With the files in memory they add 0.16 to 0.19 ms, and 256 callers get 199,000 to 211,000 writes a second against 211,000 to 238,000. So most of their loss on the
+disk is three stores sharing it. The program sleeps 0.03 times a write, against 4.1 with one copy. Its CPU is about its wait in both, since a lone caller polls.
+
+The stores are far from their roofline. A lone write costs each about 220 CPU-µs and 7 wake-ups, or 147 and 5 with the files in memory, where 2 wake-ups would do. We did not tune that.
+
+The rest of this page is of a dev build, with the files in memory, on 32 cores that had a load of 240 to 270 from other work. There nothing polls, and a write cost the program 149 to 214 CPU-µs against 115.
 
 The link's thread often holds the poll for the third receipt when the next call begins, and then reads for that call too. The commit "Have a blocked caller wait for the pump, and then read for itself" cut
 the program's wake-ups from 4.8, 4.8, 4.4 and 5.5 to 4.2, 4.2, 3.8 and 4.2, in alternate runs. Neither the wait nor the CPU changed by more than the noise, and it makes every caller wait on one more lock, so we took it out again.
 
 ## Takeovers
 
-The same run timed five of each, from the fault to the successor's first ack. The owner's own store was frozen with it.
+The script timed five of each, from the fault to the successor's first ack. The owner's own store was frozen with it.
 
 | The owner | ms |
 |---|---|
