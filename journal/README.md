@@ -151,6 +151,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Modelling copies](copies-model.md) | Do the planned rules for stores keep every acked write, delete only dead files, and never flap? |
 | | [Who may be a store](groups-of-stores.md) | Where is a group signed, how does a store read heads, and how does a group change? |
 | | [The disk over stores](disk-over-stores.md) | How does a program write to, boot from and take over through its stores, and what does a write cost? |
+| | [The store](stores.md) | How does a party with no key vouch for a copy, mend it from hostile peers, and know when to give it up? |
 | | [Slow host disks](slow-host-disks.md) | What does a slow disk do to a volume with one copy? |
 | | [Copies under load](copies-at-scale.md) | What do lost hosts, slow disks and real power cuts do to three copies? |
 | | [Large volumes in the benchmark](benchmark-large-volumes.md) | Why did the fleet run late when it cloned 100 MB? |
