@@ -31,7 +31,7 @@ The seeded runs in `store-core/tests` found the first two, tests on real process
 | A changed `manifests` file stayed changed | The look only opened it. | It is compared. |
 | Spares undid a freeze, and the volume booted old | We took the witness for a property of the volume, but each store has only its own. A spare had none, and copied the lost head from frozen homes. | A frozen store tells no peer where a head is, and only a home vouches for an empty volume. |
 | `volume copies` said 3 while every copy was damaged | A restart took segments on their names, for up to a week. | See below. |
-| A resent record could never be vouched for | A power cut can leave zeros in a record that still parses. The store skipped the resent bytes as a repeat. | They are written again. |
+| A resent record could never be vouched for | A power cut can leave zeros in a record that still parses. The store skipped the resent bytes as a repeat. | They are written again, unless the head needs them, and the log is read afresh. Our first fix kept its old index, and the fuzz target caught it believing in bytes that it had overwritten. |
 
 For the segments, hashing all of them at each start would have been simplest. At 200 MB/s that is 80 minutes for a terabyte, in which no other zone
 may be restarted. So the store notes each segment's inode and change time when it has hashed it, and hashes only those that differ. Rot that changes neither is still left to

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use std::collections::VecDeque;
 use std::time::Duration;
 use tallyguard_copies::{Completes, FilePiece, FromStore, LinkRefusal, MAX_PIECE, MAX_UNTAKEN};
-use tallyguard_layout::{FileKind, FileName, Listed, Scanned, counter_of};
+use tallyguard_layout::{FileKind, FileName, Listed, Scanned};
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::planted::Bug;
 
@@ -29,7 +29,7 @@ pub(super) struct Inflow {
     writing: Vec<TakenPiece>,
     records: Vec<Scanned>,
     pub is_writing: bool,
-    /// Some of a log has been written again since it was last read.
+    /// The write that is outstanding covers bytes that the log had.
     has_overwritten: bool,
     /// Of a checkpoint or a segment.
     draft: Option<Box<ArrivingDraft>>,
@@ -164,6 +164,16 @@ impl Replica {
         space: u64,
         around: &mut Surroundings,
     ) -> Result<(), LinkRefusal> {
+        // What the head needs is proved, and is never written again.
+        let needed = self.verified.as_ref().and_then(|it| it.0.get(file));
+        let proved = needed.filter(|it| self.files.holds(*it)).map_or(0, |it| it.length);
+        let is_proved = |it: &mut (_, FilePiece)| it.1.offset + it.1.bytes.len() as u64 <= proved;
+        while let Some((link, piece)) = self.inflow(file).queue.pop_front_if(is_proved) {
+            self.answer_piece(file, TakenPiece::of(link, &piece), around);
+        }
+        if self.inflows[&file].queue.front().is_none_or(|it| !self.launches[&it.0].may_append()) {
+            return Ok(());
+        }
         let kept = self.files.get(file);
         if self.inflows[&file].has_gap(kept) || kept.is_some_and(|it| it.unread.is_some()) {
             return Ok(());
@@ -173,17 +183,17 @@ impl Replica {
         let (inflow, launches) =
             (self.inflows.get_mut(&file).expect("it has a piece"), &self.launches);
         let (_, index) = self.files.growing(self.id, file);
-        let offset = inflow.queue[0].1.offset;
-        let (mut pieces, mut end) = (Vec::new(), offset);
-        // Bytes that the log has are written again, since a power cut can leave zeros in what parses as a record.
+        let start = inflow.queue[0].1.offset;
+        let (mut pieces, mut end, offset) = (Vec::new(), start, start.max(proved));
+        // Other bytes that the log has are written again, since a power cut can leave zeros in what parses as a record.
         while let Some((link, piece)) = inflow.queue.pop_front_if(|(link, piece)| {
-            let fits = (end - offset) as usize + piece.bytes.len() <= MAX_PIECE;
+            let fits = (end - start) as usize + piece.bytes.len() <= MAX_PIECE;
             launches[link].may_append() && piece.offset == end && fits
         }) {
             inflow.writing.push(TakenPiece::of(link, &piece));
-            inflow.has_overwritten |= piece.offset < length;
+            inflow.has_overwritten |= offset < length;
             end += piece.bytes.len() as u64;
-            pieces.push(piece.bytes.clone());
+            pieces.push(past(offset.max(piece.offset), piece.clone()));
             index.follow(&past(index.length, piece), &mut inflow.records);
         }
         if Bug::ReceiptBeforeTheSync.is_planted() {
@@ -270,14 +280,8 @@ impl Replica {
             inflow.records.drain(..).for_each(|record| index.add(record));
         }
         let mut pieces = std::mem::take(&mut inflow.writing);
-        let acked = self.heads.digest().map_or(0, counter_of);
-        let is_unknown = |piece: &TakenPiece| match piece.completes {
-            Completes::State(digest) => {
-                counter_of(digest) >= acked && self.files.find(digest).is_none()
-            }
-            _ => false,
-        };
-        if inflow.has_overwritten && pieces.iter().any(is_unknown) {
+        // The index may describe bytes that are gone.
+        if inflow.has_overwritten {
             self.files.change(file).expect("it was just written").unread =
                 Some(ScanStart::Beginning);
             (inflow.has_overwritten, self.may_have_chores) = (false, true);

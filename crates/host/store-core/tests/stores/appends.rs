@@ -78,6 +78,18 @@ fn a_record_that_a_power_cut_has_torn_in_every_store_is_taken_again() {
 }
 
 #[test]
+fn other_bytes_from_an_owner_spoil_no_head_and_leave_no_false_belief() {
+    let mut world = World::new(3, 0);
+    let mut owner = world.filled();
+    let (mut piece, digest) = (owner.pen().record(10).remove(0), owner.pen().digest);
+    assert!(world.gather(&mut owner, &[ToStore::Append(piece.clone())], digest, SECOND));
+    (piece.offset, piece.completes) = (piece.offset - 20, tallyguard_copies::Completes::Nothing);
+    world.tell_all(&owner, ToStore::Append(piece));
+    world.wait(SECOND);
+    assert!(world.has_head(0) && !world.fleet.core(0).unwrap().holds(world.volume, digest));
+}
+
+#[test]
 fn a_launch_that_the_mesh_does_not_name_writes_nothing() {
     let mut world = World::new(3, 0);
     let owner = world.filled();
