@@ -12,7 +12,7 @@ a restarted peer has linked and not yet spoken. The command asked only once.
 **Fix.** While a node refuses and the cell signs no review, the command takes new challenges and gives the order again, for
 up to 5 s. The nodes' own rule is unchanged.
 
-**Tried.** The lead spoke of five voters of mixed releases, and 6 runs of 7. That rate did not show, so this may not be what
+**Tried.** The first report spoke of five voters of mixed releases, and 6 runs of 7. That rate did not show, so this may not be what
 the testers saw. With 0.2 or 0.3 beside this release, 12 halts by the signing key, after three nodes were killed or
 restarted, all exited 0, as did 2 root halts with 0.3. A root halt beside two nodes of 0.2 exits 3, truly: they cannot read
 it, `draft-halt` warns of that, and `recover halt` then stops them.
