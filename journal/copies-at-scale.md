@@ -6,7 +6,7 @@ The targets for copies are about a fleet, so the benchmark needed 500 stores and
 
 | Question | Options | Why |
 |---|---|---|
-| The stores | A process for each; **the real state machine, in the fleet's threads** | One disk cannot stand in for 500. A group's hosts share a thread, so no message passes between threads. The price is that links to stores cost no packets and no encryption. |
+| The stores | A process for each; **the real state machine, in the fleet's threads** | One disk cannot stand in for 500. A group's hosts share a thread, so no message passes between threads. The price is that links to stores cost no packets and no encryption. A write also reaches every store at once, so only the simulator would catch an ack on one zone's receipt. |
 | A program starts on a home | Start it on any host of its group; **try names until its host is one** | Otherwise the loss of the hottest program's host might take none of its copies. |
 | When a volume is mended | The stores' own word; **hash each copy against the last ack** | A store that has not noticed its damage would report a mending of no time. |
 | A takeover's end | The volume's next call; **a write as soon as the successor opens** | Most volumes are quiet for seconds. |
@@ -37,3 +37,5 @@ A power cut dropped every write that was not synced. In two minutes:
 
 But of the 51 takeovers from a silent host, 16 took 2.4 s and the rest 0.8 to 1.05. A survivor that lacked the last write had asked the dead host's store for it, and waited two seconds.
 The benchmark had not shown that, since all its disks are equally quick and its links take no time. A store now asks the owner's own host last.
+
+The same faults on af7f7e0d, which has that change, lost none of 267,881 acks in 136 boots. Its 16 takeovers from a silent host took 0.82 to 1.1 s.

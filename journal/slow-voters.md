@@ -7,11 +7,11 @@ A disk was unhealthy only while one write had waited a second. [An earlier fix](
 
 ## The rule
 
-A disk is slow if its syncs take over 20 ms, and four times as long as those of the quickest majority that the cell could have. `is_healthy` includes that, so spares, permits, the margin and `status` agree.
+A disk is slow if its syncs take over 20 ms, and four times as long as those of the quickest majority of the voters. `is_healthy` includes that, so spares, permits, the margin and `status` agree.
 
 | Question | Options | Why |
 |---|---|---|
-| Beside whom? | The voters; **the voters and spares that keep up** | With three slow voters of five, the voters' majority is slow itself. Counting the spare asks just the right question: could the cell do better? |
+| Beside whom? | **The voters**; the voters and spares | We counted the spares at first, so that one could relieve a slow majority. But hosts with no majority of the votes could then [set the standard](bugs/Z190-quick-spares-take-the-votes-of-a-sound-majority.md). |
 | An idle node's times are old | Each node writes to its own log; **the leader proposes an empty entry, four times a second while any disk looks slow** | It needs no new record, and it times the spares too. Without it, an idle cell blames a mended disk for ever. |
 | A slow spare | Never ready; **it costs more than a slow voter, and less than a dead one** | It must not trade places with a slow voter. But any vote is better than a dead one's. |
 | When a verdict changes | At once; **after the times have gone against it for a second** | That is when a stall counts too. One quick sync then does not forgive a slow disk, nor two slow ones make `status` flap. |

@@ -87,9 +87,9 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z74](Z74-a-recovery-takes-a-new-zone-beyond-ascii.md) | A recovery takes a new zone beyond ASCII. | open | |
 | [Z90](Z90-a-standby-opened-records-under-another-header.md) | A standby opened records under another header than the head covers. | fixed | `it_opens_no_record_under_another_header_than_the_head_covers` |
 | [Z91](Z91-inventories-use-up-the-room-for-deletions.md) | Inventories use up the room for deletions sooner. | open | |
-| [Z190](Z190-quick-spares-take-the-votes-of-a-sound-majority.md) | Quick spares take the votes of a sound majority. | open | |
+| [Z190](Z190-quick-spares-take-the-votes-of-a-sound-majority.md) | Quick spares take the votes of a sound majority. | fixed | two_quick_voters_and_a_spare_take_no_vote_from_the_majority |
 | [Z191](Z191-a-slow-voter-gets-no-permit-to-stop.md) | A slow voter gets no permit to stop. | open | |
-| [Z192](Z192-the-benchmark-passes-without-mending.md) | The benchmark can pass though copies do not mend, or standbys depose live owners. | open; only read | |
+| [Z192](Z192-the-benchmark-passes-without-mending.md) | The benchmark can pass though copies do not mend, or standbys depose live owners. | partly fixed | |
 | [Z66](Z66-a-copy-at-a-running-nodes-path.md) | A copy at a running node's data path is an old disk. | fixed | `a_recovery_does_not_take_the_copy_that_a_running_node_was_given_for_its_log` |
 | [Z67](Z67-a-copy-of-a-log-of-0.6-resumes.md) | A copy of a log of 0.6 resumes. | documented limit | `limit_a_copy_of_a_log_of_0_6_resumes_and_a_recovery_from_the_original_loses_writes` |
 | [Z80](Z80-a-late-disk-with-a-successors-logs-stopped-nothing.md) | A late disk that held only a successor's logs stopped no plan. | fixed | `a_late_disk_with_only_a_better_successors_logs_stops_the_plan_that_would_drop_it` |

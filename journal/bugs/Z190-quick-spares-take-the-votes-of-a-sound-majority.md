@@ -1,6 +1,6 @@
 # Quick spares take the votes of a sound majority
 
-Status: open
+Status: fixed
 Found by: a second reading of the rule on slow disks. It was never released.
 
 **How it showed.** The benchmark ran three voters and two spares, and added 25 ms to each sync of all three voters. Within about four seconds `status` called all three `slow`.
@@ -12,5 +12,7 @@ take over 20 ms then counts as slow, and agrees that its peers are. Those hosts 
 
 It needs no hostile host where the voters' load alone takes their syncs past 20 ms, since a spare syncs little. By our reading, a cell with two spares beside three voters then keeps changing its voters.
 
-**A fix.** Take the times of `membership.voters` alone, and go on judging the spares by that limit. A voter is then slow only beside at least one honest voter.
+**Fix.** Take the times of `membership.voters` alone, and go on judging the spares by that limit. A voter is then slow only beside at least one honest voter.
 The cost is that a spare no longer relieves a slow majority, unless its syncs take a second.
+
+**Test.** `two_quick_voters_and_a_spare_take_no_vote_from_the_majority`

@@ -1,6 +1,6 @@
 # The benchmark can pass though copies do not mend, or standbys depose live owners
 
-Status: open; only read
+Status: partly fixed. `three-copies.toml` and `bad-disks.toml` now expect no fenced instance.
 Found by: a second reading of the benchmark's copies
 
 **How it would show.** A run with copies exits 0 in each of these cases:

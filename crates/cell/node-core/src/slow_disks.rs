@@ -1,4 +1,4 @@
-//! Which members' disks are slow, beside the quickest majority that the cell could have.
+//! Which members' disks are slow, beside those of the quickest majority of the voters.
 //!
 //! Each member times its own syncs, and tells the others. Only progress depends on that.
 
@@ -42,14 +42,9 @@ impl SlowDisks {
     ) {
         self.now = now;
         let membership = &state.membership;
-        // A spare could be part of that majority. A seat's joiner only replaces its voter.
-        let could_vote = |&&member: &&MemberId| {
-            failure_detector.keeps_up(member)
-                && state.voter_on(membership.members[&member].seat).is_none_or(|it| it == member)
-        };
-        let mut times = Vec::from_iter(
-            membership.members.keys().filter(could_vote).map(|&it| sync_time_of(it)),
-        );
+        // A host chooses its node's time. Among a majority of the voters, at least one is honest.
+        let voters = membership.voters.iter().filter(|&&it| failure_detector.keeps_up(it));
+        let mut times = Vec::from_iter(voters.map(|&it| sync_time_of(it)));
         times.sort_unstable();
         let usual = times.get(membership.voters.len() / 2);
         let limit = usual

@@ -53,10 +53,12 @@ fn no_write_waits_for_a_slow_disk_when_another_voter_dies() {
     assert!((0..3).any(|seed| as_before(seed).unwrap() >= ms(300)));
 }
 
+/// Their hosts could make any disk look quick.
 #[test]
-fn a_spare_relieves_a_slow_majority() -> Checked {
-    let (mut world, all) = cell_with_slow(&[0, 1, 2], 0, ms(20_000))?;
-    assert!(world.run_until(ms(20_000), |world| votes(world, all[5]))?);
+fn two_quick_voters_and_a_spare_take_no_vote_from_the_majority() -> Checked {
+    let (mut world, all) = cell_with_slow(&[], 0, ms(20_000))?;
+    slow_down(&mut world, &all[..3], Some(ms(60)));
+    assert!(!world.run_until(ms(20_000), |world| votes(world, all[5]))?);
     Ok(())
 }
 

@@ -16,7 +16,7 @@ fn a_voter_with_a_slow_disk_is_named_and_no_permit_is_granted_until_it_is_quick_
         let status = run(&mut mesh.command(&["status", "--json"])).json();
         (status["nodes"][0]["disk"] == "slow" && status["healthy"] == false).then_some(())
     });
-    assert_ne!(permit("--timeout=5").code, Some(0), "the permit was granted");
+    permit("--timeout=5").fails(3, "healthy");
     delay_syncs(slow, 0);
     mesh.healthy();
     permit("--timeout=120").ok();
