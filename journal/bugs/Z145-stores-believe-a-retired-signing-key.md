@@ -1,7 +1,7 @@
 # Stores believed a retired signing key
 
 Status: fixed for the volumes that a store knows, and otherwise open
-Found by: reading where stores meet floors. The fix was tested without processes.
+Found by: reading where stores meet floors. On real processes, stores with the floor refused a retired key's launch, and kept nothing of its volume. The other two rules were tested without processes.
 
 **Cause.** A store checked that a manifest's key was once delegated, but knew no signer floor. So a leaked key kept its power over stores after it was retired.
 

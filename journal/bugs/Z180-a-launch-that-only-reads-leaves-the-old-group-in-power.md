@@ -1,0 +1,13 @@
+# A launch that only reads leaves the old group in power
+
+Status: open
+Found by: draining hosts by the manual, on real processes
+
+**How it showed.** All three hosts of a volume were drained, one at a time. The volume was signed for each new group. It was launched with two of them, the last included, but only read. `volume copies`
+then showed three copies on the new hosts, and `stores safe-to-stop` called each old host safe. With the third old store stopped, the first manifest was launched on a dropped host, and two dropped stores
+got its write acked. Those two were then stopped for good, and the newest manifest's boot was refused with `stale`. No program got a wrong answer.
+
+**Cause.** Only a record names the group, and an instance that only reads writes none. The manual says that the group holds from the next write on. But its closing check passes without
+that write, no command shows the head's group, and the planner goes by what was signed. So hosts that were dropped long ago still count as the volume's zones.
+
+**A fix.** An owner whose group differs from the head's makes an empty write at once, through `Log::wants_a_record`. It has not been tried.
