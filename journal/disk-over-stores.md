@@ -33,7 +33,7 @@ One caller, with values of 200 bytes. The counts are by `strace -c` over about 1
 So syncs and messages are at the roofline, and the program makes fewer calls than with one copy, whose checks for damage are gone. What is left is in the store: five calls hand the write to a disk
 thread and back, and six look at the file's place. The wait can be no less than one copy's and a round trip between zones.
 
-`scripts/bench-copies` times this. These are three runs of 3 s each, of a release build on a quiet machine of 32 cores, with a `dev` mesh of five nodes. The host withheld at most 0.2 s of CPU in a run.
+`scripts/bench-copies.py` times this. These are three runs of 3 s each, of a release build on a quiet machine of 32 cores, with a `dev` mesh of five nodes. The host withheld at most 0.2 s of CPU in a run.
 All stores and nodes share one real disk, and no time passes between zones.
 
 | On the disk | Writes a second | p50, µs | p99.9, µs | The three stores' CPU-µs a write |
