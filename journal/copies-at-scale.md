@@ -11,17 +11,18 @@ The targets for copies are about a fleet, so the benchmark needed 500 stores and
 | When a volume is mended | The stores' own word; **hash each copy against the last ack** | A store that has not noticed its damage would report a mending of no time. |
 | A takeover's end | The volume's next call; **a write as soon as the successor opens** | Most volumes are quiet for seconds. |
 
-These are single runs of 3f184fd5 at a scale of 0.25, on a quiet machine of 32 cores. Hosts' disks were modelled. No write failed, and no volume was unbootable.
+These are one run of 3f184fd5 and then one of 6fff9541, at a scale of 0.25, on a quiet machine of 32 cores. Hosts' disks were modelled. No write failed, and no volume was unbootable.
 
 | Workload | p50, p99, p99.999, ms | Takeovers: p99, ms | Three copies, s | `fleet_late_p99_ms` |
 |---|---|---|---|---|
 | `three-copies.toml` with one copy | 2.56, 4.0, 9.9 | | | 0.2 |
-| `three-copies.toml` | 2.62, 30, 56 | | | 15 |
-| `bad-disks.toml` | 2.54, 15, 40 | | | 4.6 |
-| `host-loss.toml`, unharmed programs | 2.56, 26, 87 | 1,054 | 30 | 10 |
-| `zone-loss.toml`, unharmed programs | 2.93, 216, 905 | 1,729 | 32 | 146 |
+| `three-copies.toml` | 2.62, 30, 56; 2.66, 32, 52 | | | 15; 17 |
+| `bad-disks.toml` | 2.54, 15, 40; 2.46, 3.9, 21 | | | 4.6; 0.3 |
+| `host-loss.toml`, unharmed programs | 2.56, 26, 87; 2.43, 23, 67 | 1,054; 1,063 | 30; 30 | 10; 10 |
+| `zone-loss.toml`, unharmed programs | 2.93, 216, 905; 2.69, 178, 647 | 1,729; 1,425 | 32; 32 | 146; 106 |
 
-The tails are mostly the fleet's own lateness. A write costs it 105 CPU-µs with three stores, against 36 with none. We suspected the beats, which had bunched up because each was timed from the last, and spread them out.
+The tails are mostly the fleet's own lateness. A write costs it 105 CPU-µs with three stores, against 36 with none. We suspected the beats, which had bunched up because each was timed from the last, and spread them out for the second run.
+That may have helped `bad-disks.toml`, but not the others. Their lateness differs with the seed, so we now suspect the thread that gets the hottest group. **Until that is found, the bounds on unharmed programs are missed**, and we cannot say how much of the miss is the product's.
 
 ## Power cuts on real machines
 

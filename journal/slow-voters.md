@@ -41,4 +41,4 @@ The SDK waited four ticks of 100 ms before it first resent. So on a host that lo
 We first resent after one tick, always. A test of a far cell then failed: each request was sent twice, and the boot ran out of time in the queue that this made. So the first pause now follows how long the last answer took, from one tick to four.
 That gave a p99 of 148, 144 and 161 ms, against a target of 250.
 
-In those runs Keyhold's p99 was 18, 8.0 and 9.2 ms, against 89, 7.4 and 7.2 before, and the first pair met a crowded host. A busy volume's tick can fall just after a request, which was then resent for nothing. So a tick in which an answer came no longer counts.
+In those runs Keyhold's p99 was 18, 8.0 and 9.2 ms, against 89, 7.4 and 7.2 before, and the first pair met a crowded host. A busy volume's tick can fall just after a request, which was then resent for nothing. So a tick in which an answer came no longer counts. With that, one run of the lossy host had a p99 of 195 ms.

@@ -1,6 +1,6 @@
 # A launch that only reads leaves the old group in power
 
-Status: open
+Status: fixed, but for a volume that has never been written
 Found by: draining hosts by the manual, on real processes
 
 **How it showed.** All three hosts of a volume were drained, one at a time. The volume was signed for each new group. It was launched with two of them, the last included, but only read. `volume copies`
@@ -10,4 +10,6 @@ got its write acked. Those two were then stopped for good, and the newest manife
 **Cause.** Only a record names the group, and an instance that only reads writes none. The manual says that the group holds from the next write on. But its closing check passes without
 that write, no command shows the head's group, and the planner goes by what was signed. So hosts that were dropped long ago still count as the volume's zones.
 
-**A fix.** An owner whose group differs from the head's makes an empty write at once, through `Log::wants_a_record`. It has not been tried.
+**Fix.** An owner whose group differs from the head's makes an empty write at once, through `Log::wants_a_record`. So does one that is the first with copies. An empty volume has no record to carry a group, and still makes none by itself.
+
+**Test.** `a_launch_that_only_reads_shuts_out_the_older_manifests`

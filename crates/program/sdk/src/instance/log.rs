@@ -58,6 +58,8 @@ enum Task {
 pub(super) struct Log {
     keys: Keys,
     group: Option<GroupId>,
+    /// The head names another group, or none. Until a record names ours, dropped hosts can still get writes acked.
+    owes_group: bool,
     epoch: u64,
     backlog: VecDeque<Batch>,
     backlog_bytes: usize,
@@ -130,10 +132,13 @@ impl Log {
         let spills = if group.is_some() { options.spills.with_copies() } else { options.spills };
         let inherited =
             InheritedLayers { listed: &segments, are_unread: boot.leaves_segments_unread() };
+        let stored_group = loaded.inventory.as_ref().and_then(|inventory| inventory.group);
         let layers = || LayerFiles::new(spills, group.is_some(), inherited, &loaded.store);
         Self {
             keys: boot.keys.clone(),
             group: *group,
+            owes_group: !loaded.sources.is_empty()
+                && group.map(|it| it.hash) != stored_group.map(|it| it.hash),
             spills,
             layers: loaded.store.runs().is_layered().then(layers),
             epoch,
@@ -480,6 +485,7 @@ impl Log {
             files.extend(layers.list_at(counter, store));
             files.sort_unstable_by_key(|listed| listed.file);
         }
+        self.owes_group = false;
         Some(Inventory { files, mark, group: self.group })
     }
 
@@ -498,12 +504,13 @@ impl Log {
             && (is_all_acked || !self.is_past_its_room(store));
         let may_spill = || ownership.course == Course::Serve && !self.checkpointing;
         let is_due = || self.owes_checkpoint || may_spill() && self.spill_is_due(store);
-        // An instance that only reads changes nothing on the disk.
+        // An instance that only reads changes nothing on the disk, but for its group.
         let is_owed = self.writer.is_some()
             && is_all_acked
             && is_due()
             && self.layers.as_ref().is_none_or(|layers| layers.spill_fits(store));
         can_shrink
+            || self.owes_group && ownership.course == Course::Serve
             || is_owed
             || self.checkpoint.as_ref().is_some_and(|it| it.awaits_record())
             || self.layers.as_deref().is_some_and(LayerFiles::wants_a_record)

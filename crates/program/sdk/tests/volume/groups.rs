@@ -32,6 +32,22 @@ fn only_the_heads_group_or_a_later_one_may_take_the_volume() {
     assert_eq!(rig.boot(0), Err(Code::VersionTooLow));
 }
 
+#[test]
+fn a_launch_that_only_reads_shuts_out_the_older_manifests() {
+    for earlier in [None, group(2, 5, 5)] {
+        let mut rig = Rig::new(0);
+        rig.group = earlier;
+        let owner = rig.boot(0).unwrap();
+        rig.put(owner, "a", "1").unwrap();
+        rig.group = group(2, 6, 6);
+        let reader = rig.boot(0).unwrap();
+        assert_eq!(rig.content(reader), Ok(content(&[("a", "1")])));
+        rig.settle();
+        rig.group = earlier;
+        assert_eq!(rig.boot(0), Err(Code::VersionTooLow));
+    }
+}
+
 fn news(rig: &mut Rig, program: usize) -> Vec<News> {
     std::iter::from_fn(|| rig.instance(program).next_news()).collect()
 }
