@@ -29,7 +29,9 @@ TAKEOVERS = 5
 class Trial:
     def __init__(self, folder: Path) -> None:
         self.folder, self.mesh = folder, f"--mesh={folder}/mesh"
-        self.guests = [Guest([TALLYGUARD, "dev", f"--dir={folder}/mesh", "--hosts=3", "--log=error"])]
+        self.guests = [
+            Guest([TALLYGUARD, "dev", f"--dir={folder}/mesh", "--hosts=3", "--log=error"])
+        ]
         assert self.guests[0].receive().startswith("ready")
 
     def pids(self, kind: str) -> list[int]:
@@ -97,7 +99,9 @@ def put(guest: Guest, key: str = "key", value: str = "value") -> Any:
     return json.loads(guest.ask(json.dumps({"op": "put", "key": key, "value": value})))
 
 
-def time_takeovers(trial: Trial, name: str, mebibytes: int, strike: Callable[[Guest, int], None]) -> None:
+def time_takeovers(
+    trial: Trial, name: str, mebibytes: int, strike: Callable[[Guest, int], None]
+) -> None:
     """From the fault to the successor's first ack."""
     owner, times = trial.launch("kv", name, 0), []
     pid = json.loads(owner.receive())["pid"]
@@ -146,6 +150,7 @@ def main() -> None:
             time_writes(trial, "one-frozen-1", 0, 1, 1)
             time_takeovers(trial, "frozen", 0, lambda _, pid: os.kill(pid, signal.SIGSTOP))
             time_takeovers(trial, "killed-30MB", 30, lambda _, pid: os.kill(pid, signal.SIGKILL))
+            assert time_takeovers(trial, "closed", 0, lambda owner, _: owner.process.stdin.close())
             time_takeovers(trial, "closed", 0, lambda owner, _: owner.process.stdin.close())
             count_takeovers_in_outages(trial)
         finally:

@@ -2,7 +2,9 @@
 
 use crate::rig::{Content, Event, FailedSync, KeylessDisk, Life, Rig, verify};
 use rand::Rng;
+#[cfg(debug_assertions)]
 use std::panic::catch_unwind;
+#[cfg(debug_assertions)]
 use tallyguard_protocol::planted::Bug;
 use tallyguard_sdk::instance::Purpose;
 use tallyguard_sdk::{DiskOp, DiskReply, FileKind, FileName, Lane, SpillLimits};
