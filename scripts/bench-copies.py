@@ -99,6 +99,11 @@ def put(guest: Guest, key: str = "key", value: str = "value") -> Any:
     return json.loads(guest.ask(json.dumps({"op": "put", "key": key, "value": value})))
 
 
+def close_its_input(owner: Guest, _pid: int) -> None:
+    assert owner.process.stdin
+    owner.process.stdin.close()
+
+
 def time_takeovers(
     trial: Trial, name: str, mebibytes: int, strike: Callable[[Guest, int], None]
 ) -> None:
@@ -150,8 +155,7 @@ def main() -> None:
             time_writes(trial, "one-frozen-1", 0, 1, 1)
             time_takeovers(trial, "frozen", 0, lambda _, pid: os.kill(pid, signal.SIGSTOP))
             time_takeovers(trial, "killed-30MB", 30, lambda _, pid: os.kill(pid, signal.SIGKILL))
-            assert time_takeovers(trial, "closed", 0, lambda owner, _: owner.process.stdin.close())
-            time_takeovers(trial, "closed", 0, lambda owner, _: owner.process.stdin.close())
+            time_takeovers(trial, "closed", 0, close_its_input)
             count_takeovers_in_outages(trial)
         finally:
             trial.end()
