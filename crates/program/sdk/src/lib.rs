@@ -97,7 +97,7 @@ pub use pending::{CallWatch, Pending, writes_of_this_thread};
 pub use prefetch::Prefetch;
 pub use process::check_process;
 pub use scan::{Pairs, ScanPage};
-pub use segment::{BlockSource, ReadFailure, SegmentSizes, SharedValue};
+pub use segment::{BlockAddress, BlockSource, ReadFailure, SegmentSizes, SharedValue};
 pub use snapshot::VolumeSnapshot;
 pub use spill_limits::SpillLimits;
 pub use standby::{Standby, StandbyControl};

@@ -3,7 +3,7 @@
 use crate::driver::Driver;
 use crate::late_read::LateRead;
 use crate::limits::{self, MAX_BORROWED, MAX_PAGE};
-use crate::segment::{SegmentReader, SortedPage};
+use crate::segment::SortedPage;
 use crate::store::Store;
 use crate::wiped::Wiped;
 use crate::{Error, KeyRange, Pairs, Pending, ScanPage, View};
@@ -39,12 +39,11 @@ impl Driver {
             Ok((Ok(value), ticket)) => return Pending::read(self, Ok((Ok(value), ticket))),
             Err(error) => return Pending::read(self, Err(error)),
         };
-        let reader = self.reader_of(&runs);
         if thread == MissThread::Callers {
-            let found = runs.find(reader, key).map(copy_value).map_err(Error::from);
+            let found = runs.find(self.reader_of(&runs), key).map(copy_value).map_err(Error::from);
             return Pending::read(self, self.confirming(found, ticket));
         }
-        if let Ok(found) = runs.find(SegmentReader::in_memory(reader.cache), key) {
+        if let Ok(found) = runs.find(self.reader_of(&runs).without_waiting(), key) {
             return Pending::read(self, Ok((Ok(copy_value(found)), ticket)));
         }
         let key = Wiped(key.to_vec());

@@ -38,6 +38,18 @@ impl VolumeSnapshot {
         Ok(found.and_then(SortedPage::into_first_value))
     }
 
+    /// The same for each of `keys`, in their order. See [`View::get_many`].
+    ///
+    /// # Errors
+    /// Those of [`Self::get`].
+    pub fn get_many(&self, keys: &[&[u8]]) -> Result<Vec<Option<SharedValue>>, Error> {
+        let (store, mut values) = (self.store()?, vec![None; keys.len()]);
+        store.find_many(self.driver.reader_of(store.runs()), keys, &mut |at, page| {
+            values[at] = page.and_then(SortedPage::into_first_value);
+        })?;
+        Ok(values)
+    }
+
     /// None if the volume is all in memory.
     ///
     /// # Errors

@@ -7,7 +7,7 @@ use crate::changes::Changes;
 use crate::driver::{Driver, HeldTurn, TakenCall};
 use crate::format::entry::KeyChange;
 use crate::lent::LentEntries;
-use crate::segment::{SegmentReader, SortedPage};
+use crate::segment::SortedPage;
 use crate::store::Store;
 use crate::{Error, KeyCursor, KeyRange, ScanPage, limits};
 use std::sync::{Arc, OnceLock};
@@ -80,8 +80,8 @@ impl<'a> UnlockedTransaction<'a> {
     #[doc(hidden)]
     pub fn would_wait_for(&mut self, key: &[u8]) -> bool {
         let misses = |store: &Store| {
-            let in_memory = SegmentReader::in_memory(self.driver.reader_of(store.runs()).cache);
-            store.runs().is_layered() && store.find(in_memory, key).is_err()
+            let prompt = self.driver.reader_of(store.runs()).without_waiting();
+            store.runs().is_layered() && store.find(prompt, key).is_err()
         };
         self.changes.get(key).is_none() && snapshot(&mut self.store, self.driver).is_ok_and(misses)
     }

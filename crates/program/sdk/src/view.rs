@@ -88,6 +88,34 @@ impl<'a> View<'a> {
         }
     }
 
+    /// Shows `visit` the place of each of `keys`, once and in any order, with its value if it has one.
+    ///
+    /// In a large volume this is faster than a [`Self::get`] for each. Neighbours are read in one piece, and the
+    /// other blocks at the same time. It borrows nothing, and adds no values to the cache.
+    ///
+    /// # Errors
+    /// Those of [`Self::try_get`]. Some keys may have been shown by then.
+    pub fn get_many(
+        &self,
+        keys: &[impl AsRef<[u8]>],
+        mut visit: impl FnMut(usize, Option<&[u8]>),
+    ) -> Result<(), Error> {
+        let (mut places, mut stored) = (Vec::new(), Vec::new());
+        for (at, key) in keys.iter().map(AsRef::as_ref).enumerate() {
+            match self.changes.get(key) {
+                Some(value) => visit(at, value),
+                None => {
+                    places.push(at);
+                    stored.push(key);
+                }
+            }
+        }
+        let found = self.store.find_many(self.reader, &stored, &mut |at, page| {
+            visit(places[at], page.as_ref().and_then(|page| page.first()?.value));
+        });
+        found.map_err(|failure| self.note(failure.into()))
+    }
+
     /// The keys that start with `prefix`, with their values, in byte order.
     pub fn scan<'v, P: AsRef<[u8]> + ?Sized>(
         &'v self,

@@ -75,6 +75,12 @@ pub trait Disk: Send + Sync + 'static {
         length: u32,
         hash: Hash,
     ) -> io::Result<Vec<u8>>;
+
+    /// The same bytes, if they are in memory, as in the kernel's cache. It must not block, since an event loop may
+    /// be calling. With None, [`Self::read_block`] is called on another thread, which costs more than the read.
+    fn block_at_hand(&self, _file: FileName, _offset: u32, _length: u32) -> Option<Vec<u8>> {
+        None
+    }
 }
 
 /// Where a [`Link`] delivers. It does not keep the volume alive.

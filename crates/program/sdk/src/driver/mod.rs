@@ -3,6 +3,7 @@
 //! There is no task and no thread. Whoever brings an input, be it a caller or a completion, takes
 //! the lock, steps the instance, and then carries out what it asked for with the lock released.
 
+mod blocks;
 mod host;
 mod jobs;
 mod lock;

@@ -2,16 +2,13 @@
 
 use super::pool::ReadPool;
 use super::{Driver, DriverState};
-use crate::disk::FileName;
 use crate::instance::{CallKind, Ticket};
-use crate::segment::{BlockCache, BlockSource, ReadFailure, Runs, SegmentReader};
+use crate::segment::{BlockCache, Runs, SegmentReader};
 use crate::store::Store;
 use crate::transaction::Transaction;
 use crate::{Error, View};
 use std::cell::Cell;
-use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
-use tallyguard_protocol::ids::Hash;
 
 thread_local! {
     /// The address of the driver whose closure this thread runs outside the lock, or 0.
@@ -43,27 +40,6 @@ impl RevocableStore {
     }
 }
 
-impl BlockSource for Arc<Driver> {
-    fn read_block(
-        &self,
-        file: FileName,
-        offset: u32,
-        length: u32,
-        hash: Hash,
-    ) -> io::Result<Vec<u8>> {
-        self.disk
-            .as_ref()
-            .expect("only a store has segments")
-            .read_block(file, offset, length, hash)
-    }
-
-    /// This thread may be in a body, and so may not take the lock.
-    fn note_damage(&self, &ReadFailure { file, .. }: &ReadFailure) {
-        let driver = self.clone();
-        self.read_on_pool(move || driver.tell(|state| state.instance.segment_failed(file)));
-    }
-}
-
 struct BodyMark(usize);
 
 impl Drop for BodyMark {
@@ -81,7 +57,8 @@ impl Driver {
 
     /// It may block, so it must not be used under the lock.
     pub(crate) fn reader_of<'a>(self: &'a Arc<Self>, runs: &Runs) -> SegmentReader<'a> {
-        SegmentReader { source: self, cache: runs.is_layered().then(|| &self.aids().cache) }
+        let cache = runs.is_layered().then(|| &self.aids().cache);
+        SegmentReader { source: self, cache, may_wait: true }
     }
 
     pub(crate) fn read_on_pool(&self, task: impl FnOnce() + Send + 'static) {

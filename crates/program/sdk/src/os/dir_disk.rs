@@ -81,4 +81,8 @@ impl Disk for DirDisk {
     fn read_block(&self, file: FileName, offset: u32, length: u32, _: Hash) -> io::Result<Vec<u8>> {
         self.files.read_block(file, offset, length)
     }
+
+    fn block_at_hand(&self, file: FileName, offset: u32, length: u32) -> Option<Vec<u8>> {
+        self.files.block_at_hand(file, offset, length)
+    }
 }

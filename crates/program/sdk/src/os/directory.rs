@@ -154,6 +154,11 @@ impl Directory {
         self.segments().open.read(&self.dir, file, offset, length)
     }
 
+    /// See [`Disk::block_at_hand`](crate::Disk::block_at_hand).
+    pub fn block_at_hand(&self, file: FileName, offset: u32, length: u32) -> Option<Vec<u8>> {
+        self.segments().open.read_from_memory(file, offset, length)
+    }
+
     /// A file that is not as it was is damage, as long as the directory is there to heal in.
     fn judge(&self, checked: io::Result<()>) -> DiskResult {
         self.dir.check_in_place()?;

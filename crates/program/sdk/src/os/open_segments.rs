@@ -2,15 +2,17 @@
 
 use crate::FileName;
 use crate::disk::lacks_a_descriptor;
-use std::collections::{HashMap, HashSet};
+use foldhash::{HashMap, HashSet};
+use rustix::io::{ReadWriteFlags, preadv2};
+use rustix::process::{Resource, getrlimit};
 use std::fs::File;
-use std::io;
+use std::io::{self, IoSliceMut};
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockWriteGuard};
 use tallyguard_enclave::Dir;
 
-/// A quarter of the usual limit. To open a file again costs about as much as to check one block.
-const MOST_OPEN: usize = 256;
+/// Segments get one of so many shares of the process's descriptors.
+const SHARES_OF_DESCRIPTORS: u64 = 4;
 
 #[derive(Default)]
 pub(super) struct OpenSegments {
@@ -25,6 +27,15 @@ impl OpenSegments {
         let file = open.map_or_else(|| self.open(dir, name), Ok)?;
         let mut bytes = vec![0; length as usize];
         file.read_exact_at(&mut bytes, offset.into()).map(|()| bytes)
+    }
+
+    /// None if the kernel would have to wait, or its file system cannot tell. To open a file may wait too.
+    pub fn read_from_memory(&self, name: FileName, offset: u32, length: u32) -> Option<Vec<u8>> {
+        let file = self.files.try_read().ok()?.get(&name)?.clone();
+        let mut bytes = vec![0; length as usize];
+        let into = &mut [IoSliceMut::new(&mut bytes)];
+        let read = preadv2(&file, into, offset.into(), ReadWriteFlags::NOWAIT).ok()?;
+        (read == bytes.len()).then_some(bytes)
     }
 
     /// The next read goes by the name again.
@@ -48,8 +59,9 @@ impl OpenSegments {
 
     /// It opens under the lock, so that no file which has just been removed stays open.
     fn open(&self, dir: &Dir, name: FileName) -> io::Result<Arc<File>> {
+        let most = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / SHARES_OF_DESCRIPTORS;
         let mut files = self.files();
-        if let Some(&any) = files.keys().next().filter(|_| files.len() >= MOST_OPEN) {
+        if let Some(&any) = files.keys().next().filter(|_| files.len() as u64 >= most) {
             files.remove(&any);
         }
         let file = match dir.open(&name.to_string()) {

@@ -16,8 +16,14 @@ pub(crate) struct SortedPage {
 impl SortedPage {
     /// Leaves out the entries before `key`.
     pub fn starting_at(key: &[u8], bytes: Arc<Wiped>) -> Self {
-        let before = Entries(&bytes).take_while(|entry| entry.key < key);
-        Self { offset: before.map(|entry| entry.encoded_len()).sum(), bytes }
+        let mut page = Self { bytes, offset: 0 };
+        page.skip_to(key);
+        page
+    }
+
+    pub fn skip_to(&mut self, key: &[u8]) {
+        let before = Entries(&self.bytes[self.offset..]).take_while(|entry| entry.key < key);
+        self.offset += before.map(|entry| entry.encoded_len()).sum::<usize>();
     }
 
     pub fn first(&self) -> Option<KeyChange<'_>> {

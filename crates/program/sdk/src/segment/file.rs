@@ -5,7 +5,7 @@ use super::cursor::SortedPage;
 use super::filter::FilterHash;
 use super::index::IndexBlock;
 use super::pointer::BlockPointer;
-use super::reader::{BlockSource, ReadFailure, SegmentReader};
+use super::reader::{BlockAddress, ReadFailure, SegmentReader};
 use crate::format::segment_key::SegmentSalt;
 use crate::wiped::Wiped;
 use std::io;
@@ -34,6 +34,13 @@ pub(super) struct SealedSegment {
     cipher: BlockCipher,
     /// It is about a 2,000th of the segment, and every read needs it. So it is kept outside the cache.
     root: OnceLock<Arc<Wiped>>,
+}
+
+/// A block of data, and all the data of its group.
+#[derive(Clone, Copy)]
+pub(super) struct DataPlace {
+    pub block: BlockPointer,
+    pub span: BlockPointer,
 }
 
 /// A segment that a merge has replaced. Its file must stay until it has no readers.
@@ -73,28 +80,33 @@ impl SealedSegment {
 
     /// The plaintext of one or more blocks, end to end. It goes past the cache.
     pub fn read(&self, reader: SegmentReader, at: BlockPointer) -> Result<Arc<Wiped>, ReadFailure> {
-        let noted = |failure: &ReadFailure| {
+        self.check(reader, at, reader.fetch(self.address_of(at)?))
+    }
+
+    pub fn address_of(&self, at: BlockPointer) -> Result<BlockAddress, ReadFailure> {
+        let BlockPointer { offset, length, hash } = at;
+        let address = BlockAddress { file: self.facts.listed.file, offset, length, hash };
+        if length > MAX_READ { Err(self.damaged()) } else { Ok(address) }
+    }
+
+    /// The plaintext of what the source gave for `at`, if that has the pointer's hash.
+    pub fn check(
+        &self,
+        reader: SegmentReader,
+        at: BlockPointer,
+        stored: io::Result<Vec<u8>>,
+    ) -> Result<Arc<Wiped>, ReadFailure> {
+        let open = |stored: Vec<u8>| {
+            let is_true = BlockPointer::to(at.offset, &stored) == at;
+            let opened = is_true.then(|| self.open(at.offset, Wiped(stored))).flatten();
+            opened.map(Arc::new).ok_or_else(|| self.damaged())
+        };
+        let stored = stored.map_err(|error| ReadFailure { file: self.facts.listed.file, error });
+        stored.and_then(open).inspect_err(|failure| {
             if failure.is_damage() {
                 reader.source.note_damage(failure);
             }
-        };
-        self.read_checked(reader.source, at).inspect_err(noted)
-    }
-
-    fn read_checked(
-        &self,
-        source: &dyn BlockSource,
-        at: BlockPointer,
-    ) -> Result<Arc<Wiped>, ReadFailure> {
-        let file = self.facts.listed.file;
-        if at.length > MAX_READ {
-            return Err(self.damaged());
-        }
-        let stored = source.read_block(file, at.offset, at.length, at.hash);
-        let stored = stored.map_err(|error| ReadFailure { file, error })?;
-        let is_true = BlockPointer::to(at.offset, &stored) == at;
-        let opened = is_true.then(|| self.open(at.offset, Wiped(stored))).flatten();
-        opened.map(Arc::new).ok_or_else(|| self.damaged())
+        })
     }
 
     fn open(&self, offset: u32, mut bytes: Wiped) -> Option<Wiped> {
@@ -133,14 +145,15 @@ impl SealedSegment {
         Ok(self.root.get_or_init(|| root))
     }
 
-    /// The block that has an entry for `key`, from that entry on. The entry may be a deletion.
-    pub fn find(
+    /// The only block that can have an entry for `key`. None if the filter shows that there is none.
+    pub fn locate(
         &self,
         reader: SegmentReader,
         key: &[u8],
-    ) -> Result<Option<SortedPage>, ReadFailure> {
+    ) -> Result<Option<DataPlace>, ReadFailure> {
         let group = IndexBlock::child_for(self.root(reader)?, key).ok_or_else(|| self.damaged())?;
-        if let Some(shards @ [_, ..]) = group.more.get(1..) {
+        let (span, shards) = group.more.split_first().ok_or_else(|| self.damaged())?;
+        if !shards.is_empty() {
             let hash = FilterHash::of(&self.facts.salt, key);
             let shard = BlockPointer::decode(&shards[hash.shard(shards.len())]);
             if !hash.may_be_in(&self.cached(reader, shard, BlockRole::Filter)?) {
@@ -148,9 +161,18 @@ impl SealedSegment {
             }
         }
         let index = self.cached(reader, group.pointer, BlockRole::Index)?;
-        let at = IndexBlock::child_for(&index, key).ok_or_else(|| self.damaged())?.pointer;
-        let block = self.cached(reader, at, BlockRole::Data)?;
-        let page = SortedPage::starting_at(key, block);
+        let block = IndexBlock::child_for(&index, key).ok_or_else(|| self.damaged())?.pointer;
+        Ok(Some(DataPlace { block, span: BlockPointer::decode(span) }))
+    }
+
+    /// The block that has an entry for `key`, from that entry on. The entry may be a deletion.
+    pub fn find(
+        &self,
+        reader: SegmentReader,
+        key: &[u8],
+    ) -> Result<Option<SortedPage>, ReadFailure> {
+        let Some(place) = self.locate(reader, key)? else { return Ok(None) };
+        let page = SortedPage::starting_at(key, self.cached(reader, place.block, BlockRole::Data)?);
         Ok(page.first().is_some_and(|entry| entry.key == key).then_some(page))
     }
 }

@@ -10,6 +10,9 @@ use std::{fmt, io};
 use tallyguard_layout::FileName;
 use tallyguard_protocol::ids::Hash;
 
+/// To check and open more would hold up an event loop for longer than it takes to hand that to another thread.
+const MOST_BYTES_WITHOUT_WAITING: u32 = 32 << 10;
+
 /// Gives parts of a volume's segments. It is not trusted.
 pub trait BlockSource: Sync {
     /// The `length` bytes of `file` at `offset`, whose BLAKE3 hash should be `hash`. It may block.
@@ -24,8 +27,31 @@ pub trait BlockSource: Sync {
         hash: Hash,
     ) -> io::Result<Vec<u8>>;
 
+    /// The same, without blocking.
+    ///
+    /// # Errors
+    /// `WouldBlock`, unless the bytes are in memory.
+    fn block_at_hand(&self, _at: BlockAddress) -> io::Result<Vec<u8>> {
+        Err(io::ErrorKind::WouldBlock.into())
+    }
+
+    /// The same for several, in their order. It may read them at the same time.
+    fn read_blocks(&self, wanted: &[BlockAddress]) -> Vec<io::Result<Vec<u8>>> {
+        wanted.iter().map(|it| self.read_block(it.file, it.offset, it.length, it.hash)).collect()
+    }
+
     /// Hears that a read has shown a file to be damaged.
     fn note_damage(&self, _failure: &ReadFailure) {}
+}
+
+/// The arguments of one [`BlockSource::read_block`].
+#[derive(Debug, Clone, Copy)]
+#[allow(missing_docs)]
+pub struct BlockAddress {
+    pub file: FileName,
+    pub offset: u32,
+    pub length: u32,
+    pub hash: Hash,
 }
 
 /// Why a block of a segment could not be used.
@@ -57,6 +83,8 @@ impl From<ReadFailure> for Error {
 pub(crate) struct SegmentReader<'a> {
     pub source: &'a dyn BlockSource,
     pub cache: Option<&'a BlockCache>,
+    /// If not, it fails wherever it would have to wait for the disk, or work for long.
+    pub may_wait: bool,
 }
 
 struct NoBlocks;
@@ -70,11 +98,24 @@ impl BlockSource for NoBlocks {
 impl<'a> SegmentReader<'a> {
     /// It fails wherever it would have to wait for the disk.
     pub fn in_memory(cache: Option<&'a BlockCache>) -> Self {
-        Self { source: &NoBlocks, cache }
+        Self { source: &NoBlocks, cache, may_wait: true }
     }
 
     pub fn uncached(source: &'a dyn BlockSource) -> Self {
-        Self { source, cache: None }
+        Self { source, cache: None, may_wait: true }
+    }
+
+    /// For an event loop.
+    pub fn without_waiting(self) -> Self {
+        Self { may_wait: false, ..self }
+    }
+
+    pub(super) fn fetch(self, at: BlockAddress) -> io::Result<Vec<u8>> {
+        match self.may_wait {
+            true => self.source.read_block(at.file, at.offset, at.length, at.hash),
+            false if at.length <= MOST_BYTES_WITHOUT_WAITING => self.source.block_at_hand(at),
+            false => Err(io::ErrorKind::WouldBlock.into()),
+        }
     }
 }
 

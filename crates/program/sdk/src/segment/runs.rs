@@ -5,7 +5,7 @@
 //! forgets that it was a merge, and loses none of its work.
 
 use super::cursor::{PageSource, SortedPage};
-use super::file::RetiredSegment;
+use super::file::{RetiredSegment, SealedSegment};
 use super::job::{BuiltSegment, JobId, JobOutput, SegmentJob};
 use super::list;
 use super::plan::{self, RunSize};
@@ -119,9 +119,13 @@ impl Runs {
         reader: SegmentReader,
         key: &[u8],
     ) -> Result<Option<SortedPage>, ReadFailure> {
-        let parts = self.each().filter_map(|parts| parts_from(parts, key).first());
-        let mut candidates = parts.filter(|part| part.first_key[..] <= *key);
-        candidates.find_map(|part| part.segment.find(reader, key).transpose()).transpose()
+        self.segments_for(key).find_map(|it| it.find(reader, key).transpose()).transpose()
+    }
+
+    /// Those whose keys reach from before `key` to after it, newest first.
+    pub(super) fn segments_for(&self, key: &[u8]) -> impl Iterator<Item = &SealedSegment> {
+        let parts = self.each().filter_map(move |parts| parts_from(parts, key).first());
+        parts.filter(move |part| part.first_key[..] <= *key).map(|part| &*part.segment)
     }
 
     /// Newest first.

@@ -110,6 +110,23 @@ impl Store {
         }
     }
 
+    /// Gives `found` the place of each key, in any order, with what [`Self::find`] would give.
+    pub fn find_many(
+        &self,
+        reader: SegmentReader,
+        keys: &[&[u8]],
+        found: &mut dyn FnMut(usize, Option<SortedPage>),
+    ) -> Result<(), ReadFailure> {
+        let mut wanted = Vec::new();
+        for (at, key) in keys.iter().enumerate() {
+            match self.tables().find_map(|table| table.find(key)) {
+                None => wanted.push(at),
+                held => found(at, held),
+            }
+        }
+        self.runs.find_many(reader, keys, wanted, found)
+    }
+
     /// It keeps the layers as they are now.
     pub fn cursor(&self, bounds: KeyBounds) -> MergedCursor {
         MergedCursor::new(self.tables().map(MemoryTable::walk).chain(self.runs.walks()), bounds)

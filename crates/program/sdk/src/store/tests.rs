@@ -146,7 +146,7 @@ impl Rig {
     }
 
     fn reader(&self) -> SegmentReader<'_> {
-        SegmentReader { source: &self.disk, cache: Some(&self.cache) }
+        SegmentReader { source: &self.disk, cache: Some(&self.cache), may_wait: true }
     }
 
     fn get(&self, store: &Store, key: &[u8]) -> Result<Option<Vec<u8>>, ReadFailure> {
@@ -176,6 +176,18 @@ impl Rig {
         let expected =
             Vec::from_iter(within.map(|(key, value)| (key.clone(), Some(value.clone()))));
         assert!(self.scan(store, start, end).unwrap() == expected);
+        // Neighbours, strangers, absent keys and repeats, out of order.
+        let near = expected.iter().rev().take(300).map(|(key, _)| key.clone());
+        let keys = Vec::from_iter(near.chain((0..3000).step_by(97).map(key_of)).chain([vec![]]));
+        let (keys, mut seen) = (Vec::from_iter(keys.iter().map(Vec::as_slice)), Vec::new());
+        let mut found = |at: usize, page: Option<SortedPage>| {
+            let value = page.and_then(SortedPage::into_first_value);
+            assert_eq!(value.as_deref(), model.get(keys[at]).map(Vec::as_slice));
+            seen.push(at);
+        };
+        store.find_many(self.reader(), &keys, &mut found).unwrap();
+        seen.sort();
+        assert!(seen.into_iter().eq(0..keys.len()));
     }
 }
 

@@ -25,6 +25,8 @@ struct Reads {
     begun: usize,
     /// It says that it has no room, though it takes every write.
     is_full: bool,
+    /// If it has blocks at hand, the bits that it flips in the last byte of each.
+    at_hand: Option<u8>,
 }
 
 #[derive(Clone, Default)]
@@ -69,6 +71,13 @@ impl Disk for TrickyDisk {
             reads.failure.map_or(Ok(()), Err)?;
         }
         self.0.read_block(file, offset, length, hash)
+    }
+
+    fn block_at_hand(&self, file: FileName, offset: u32, length: u32) -> Option<Vec<u8>> {
+        let change = self.change(|reads| reads.at_hand)?;
+        let mut block = self.0.read_block(file, offset, length, Hash([0; 32])).ok()?;
+        *block.last_mut()? ^= change;
+        Some(block)
     }
 }
 
@@ -135,6 +144,11 @@ fn every_call_agrees_with_a_map_while_the_volume_spills_and_merges() {
                 })?;
                 assert_eq!((tx.get(&probe), tx.get(&probe)), (value.as_deref(), value.as_deref()));
                 assert_eq!(pairs(tx.scan(&prefix)), expected);
+                let keys = Vec::from_iter((0..900).step_by(7).map(|key| format!("{key:03}")));
+                let is_right = |at: usize, value: Option<&[u8]>| {
+                    assert_eq!(value, model.get(keys[at].as_bytes()).map(Vec::as_slice));
+                };
+                tx.get_many(&keys, is_right)?;
                 assert_eq!(in_pages(&range, |it| tx.scan_page(it, 7).unwrap()), expected);
                 Ok::<_, Error>(())
             }),
@@ -207,6 +221,7 @@ fn a_failed_read_fails_its_call_whatever_the_closure_does_and_the_volume_goes_on
             volume.read(|view| assert!(view.get("a").is_some())).wait(),
             volume.read(|view| assert_eq!(view.scan("a").count(), 1)).wait(),
             volume.read(|view| drop(view.cursor(KeyRange::default()).next())).wait(),
+            volume.read(|view| drop(view.get_many(&["a", "z7", "z30"], |_, _| ()))).wait(),
             volume.transact(|tx| (tx.try_get("a").is_err(), goes_on(tx)).1).wait().map(drop),
             volume
                 .transact(|tx| {
@@ -318,4 +333,45 @@ fn a_full_disk_takes_a_write_that_shrinks_a_value_which_it_has_read() {
         tx.put("z1", [first])
     });
     assert_eq!((locked.wait().err(), unlocked.wait().err()), (None, None));
+}
+
+#[test]
+fn a_block_that_is_at_hand_needs_no_other_thread_and_is_checked_like_any_other() {
+    let (_mesh, disk, volume) = spilled(0);
+    disk.change(|reads| (reads.at_hand, reads.failure) = (Some(0), Some(ErrorKind::Other)));
+    assert_eq!(volume.get("a").wait(), Ok(Some(b"old".into())));
+    disk.change(|reads| reads.at_hand = Some(1));
+    assert_eq!(volume.get("a").wait().unwrap_err().code(), Code::Io);
+    let many = volume.read(|view| view.get_many(&["a"], |_, _| panic!("a value"))).wait();
+    assert_eq!(many.unwrap_err().code(), Code::Io);
+}
+
+#[test]
+fn many_keys_are_read_at_the_same_time_and_neighbours_in_one_piece() {
+    let (mesh, disk) = (MemoryMesh::new(0), TrickyDisk::default());
+    let (first, key) = (open(&mesh, &disk, 0, 256 << 10), |at: usize| format!("{at:04}"));
+    (0..2000).for_each(|at| _ = first.put(key(at), [at as u8; 300]).unwrap());
+    first.close().unwrap();
+    let volume = open(&mesh, &disk, 1 << 20, 1 << 20);
+    let reads_for = |places: &[usize]| {
+        let (keys, mut seen) = (Vec::from_iter(places.iter().copied().map(key)), 0);
+        let visit = |at: usize, value: Option<&[u8]>| {
+            assert_eq!(value, Some(&[places[at] as u8; 300][..]));
+            seen += 1;
+        };
+        disk.change(|reads| reads.begun = 0);
+        volume.read(|view| view.get_many(&keys, visit)).unwrap().unwrap();
+        assert_eq!(seen, places.len());
+        disk.change(|reads| reads.begun)
+    };
+    let neighbours = Vec::from_iter(0..400);
+    // The indexes and filters are then in the cache.
+    reads_for(&neighbours);
+    assert!((1..30).contains(&reads_for(&neighbours)));
+    disk.hold();
+    thread::scope(|scope| {
+        scope.spawn(|| assert_eq!(reads_for(&[0, 100, 200, 300]), 4));
+        disk.wait_for(4);
+        disk.change(|reads| reads.are_held = false);
+    });
 }
