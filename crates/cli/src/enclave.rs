@@ -18,6 +18,7 @@ pub fn entry() -> Option<fn() -> ExitCode> {
                 tallyguard_node::main(DefaultPlatform::default())
             }),
             "store" => Some(|| tallyguard_store::main(DefaultPlatform::default())),
+            "slow-store" => Some(tallyguard_bench::become_slow_store),
             "verify" => Some(tallyguard_samples::verifier::main),
             name => tallyguard_samples::sample(name)
                 .or(controls::entry(name))

@@ -17,6 +17,7 @@ use tallyguard_ops::files::document::Document;
 use tallyguard_ops::files::keys::{RootKey, check_may_sign};
 use tallyguard_ops::{Invalid, MeshDir};
 use tallyguard_platform::PlatformRoot;
+use tallyguard_protocol::group::COPIES;
 use tallyguard_protocol::order::BENCHMARK_PROGRAM;
 use tallyguard_sdk::DiskThreads;
 use tempfile::TempDir;
@@ -117,9 +118,9 @@ impl Workload {
 
 impl Options {
     pub(crate) fn check(&self, workload: &Workload) -> Result<()> {
-        let problem = "with copies, the hosts' disks can only be modelled; leave out --host-disk";
+        let problem = "with copies, the hosts need disks; leave out --host-disk none";
         ensure!(
-            !workload.has_copies() || self.host_disk == HostDisk::Modelled,
+            !workload.has_copies() || self.host_disk != HostDisk::None,
             Invalid(problem.into())
         );
         let Some(running) = &self.running else { return Ok(()) };
@@ -147,6 +148,10 @@ impl Options {
         require(
             running.part.of <= workload.group_of(workload.fleet.hosts - 1) + 1,
             "there are more parts than hosts, or than groups of them",
+        )?;
+        require(
+            running.journal.is_none() || !workload.has_copies(),
+            "a journal needs a workload with one copy",
         )?;
         let moves_disks = has(|kind| {
             matches!(
@@ -245,7 +250,12 @@ impl Options {
             site.gateways.len().min(LINKS_OF_AN_AGENT) + 1
         };
         // Its directory, a checkpoint, its log and that of an earlier launch.
-        let files = if self.host_disk == HostDisk::Real { 4 } else { 0 };
+        let files = match (self.host_disk, workload.has_copies()) {
+            (HostDisk::Real, false) => 4,
+            // Each of its instances has a link to each store of the group.
+            (HostDisk::Real, true) => COPIES * workload.hosts_of_group(0).len(),
+            _ => 0,
+        };
         let fleet = workload.fleet.hosts * links + workload.fleet.programs * files;
         let needed = SPARE_FILES
             + match self.host_disk {

@@ -52,6 +52,7 @@ fn prepare_and_play(plan: &Plan, options: &Options) -> Result<Results> {
     let setup = Setup {
         plan,
         site: &site,
+        image: &options.image,
         machines: enrol_hosts(workload, &site),
         part: options.part(),
         run: running.map_or("volume", |running| &running.name),

@@ -13,7 +13,7 @@ use tallyguard_enclave::{Dir, Enclave, NotAttested, Platform};
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::manifest::Role;
 use tallyguard_protocol::store_settings::{StoreAddresses, StoreSettings};
-use tallyguard_store_core::{CoreSettings, StorePeriods};
+use tallyguard_store_core::{CoreSettings, Shelf, StorePeriods};
 use tracing::level_filters::LevelFilter;
 
 const DIRECTORY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -38,6 +38,14 @@ enum StoreFailure {
 ///
 /// A store needs no orderly stop, since it promises nothing that is not synced.
 pub fn main(platform: impl Platform) -> ExitCode {
+    main_with(platform, |shelf| shelf)
+}
+
+/// Like [`main`], with a shelf that is wrapped round the real one. The benchmark slows a disk so.
+pub fn main_with<S: Shelf + Send + Sync + 'static>(
+    platform: impl Platform,
+    wrap: impl FnOnce(DirShelf) -> S,
+) -> ExitCode {
     if logging::start(Style::Json, LevelFilter::INFO).is_err() {
         return ExitCode::FAILURE;
     }
@@ -51,13 +59,16 @@ pub fn main(platform: impl Platform) -> ExitCode {
     }));
     // Or `top` would show the number of the descriptor that the platform ran.
     rustix::thread::set_name(c"tallyguard-stor").ok();
-    let Err(error) = platform.enter().map_err(StoreFailure::from).and_then(run);
+    let Err(error) = platform.enter().map_err(StoreFailure::from).and_then(|it| run(it, wrap));
     tracing::error!(%error, "the store cannot run");
     logging::flush();
     ExitCode::FAILURE
 }
 
-fn run(enclave: Enclave) -> Result<std::convert::Infallible, StoreFailure> {
+fn run<S: Shelf + Send + Sync + 'static>(
+    enclave: Enclave,
+    wrap: impl FnOnce(DirShelf) -> S,
+) -> Result<std::convert::Infallible, StoreFailure> {
     let Enclave { credentials, settings, dir } = enclave;
     let identity = credentials.identity();
     if identity.manifest.role != Role::Store {
@@ -81,7 +92,7 @@ fn run(enclave: Enclave) -> Result<std::convert::Infallible, StoreFailure> {
         periods: StorePeriods::default(),
     };
     tracing::info!(listen = %settings.listen, directory = ?dir.path(), core.capacity, "the store has started");
-    let shelf = DirShelf::new(dir.clone());
+    let shelf = Arc::new(wrap(DirShelf::new(dir.clone())));
     let shell = StoreShell::new(credentials, &settings, core, listener, shelf, metrics)?;
     let (mail, more_mail) = (shell.mail(), shell.mail());
     tallyguard_io::spawn("directory", move || watch_directory(&dir, &mail))?;

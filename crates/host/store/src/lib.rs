@@ -14,4 +14,4 @@ mod shell;
 mod workers;
 
 pub use dir_shelf::DirShelf;
-pub use launch::main;
+pub use launch::{main, main_with};

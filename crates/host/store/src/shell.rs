@@ -1,6 +1,5 @@
 //! The thread that runs the core and every socket.
 
-use crate::DirShelf;
 use crate::agent_link::AgentLink;
 use crate::links::{FarEnd, LinkTable};
 use crate::metrics::StoreMetrics;
@@ -18,7 +17,7 @@ use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::store_link::{LinkError, LinkPeer, StoreLink};
 use tallyguard_protocol::store_settings::{StoreAddresses, StoreSettings};
 use tallyguard_protocol::token::Credentials;
-use tallyguard_store_core::{CoreSettings, LinkNumber, StoreCore, StoreInput, StoreOutput};
+use tallyguard_store_core::{CoreSettings, LinkNumber, Shelf, StoreCore, StoreInput, StoreOutput};
 
 const LISTENER: Token = Token(0);
 const MAIL: Token = Token(1);
@@ -64,7 +63,7 @@ impl StoreShell {
         settings: &StoreSettings,
         core: CoreSettings,
         listener: std::net::TcpListener,
-        shelf: DirShelf,
+        shelf: Arc<dyn Shelf + Send + Sync>,
         metrics: Arc<StoreMetrics>,
     ) -> io::Result<Self> {
         let (poll, credentials) = (Poll::new()?, Arc::new(credentials));

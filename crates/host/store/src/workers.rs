@@ -1,6 +1,5 @@
 //! The threads that do what the shell must not wait for.
 
-use crate::DirShelf;
 use crate::metrics::StoreMetrics;
 use mio::{Registry, Token, Waker};
 use std::io;
@@ -56,11 +55,11 @@ pub(crate) struct StoreWorkers {
 
 impl StoreWorkers {
     pub fn start(
-        shelf: DirShelf,
+        shelf: Arc<dyn Shelf + Send + Sync>,
         mail: &ShellMail,
         metrics: &Arc<StoreMetrics>,
     ) -> io::Result<Self> {
-        let (shelf, disk_mail, metrics) = (Arc::new(shelf), mail.clone(), metrics.clone());
+        let (disk_mail, metrics) = (mail.clone(), metrics.clone());
         let use_disk = move |jobs: &mut dyn Iterator<Item = ShelfJob>| {
             for ShelfJob { ticket, op } in jobs {
                 let started = metrics.begin_job(Instant::now());

@@ -140,7 +140,7 @@ impl Program {
         let credentials =
             cx.setup.site.launch(machine, manifest.with_copies(cx.setup.copies_of(self.number)));
         let options = Options { timeout: cx.timeout(), ..Options::default() };
-        let stores = StoreLinks::of(&credentials);
+        let stores = StoreLinks::of(&credentials, &cx.stores);
         let (opening, standby) = match &mut self.homes {
             None => {
                 (launch.disk.boot(credentials, port.clone(), options, slow_spells.is_some())?, None)

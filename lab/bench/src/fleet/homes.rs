@@ -4,10 +4,12 @@
 
 use super::boots::Reason;
 use super::calls::Origin;
+use super::port::{Address, Event};
 use super::program::{Life, Program};
+use super::real_stores::AUDIT_INTERVAL;
 use super::score::{Fate, Intent};
-use super::shard::Context;
-use super::stores::LinkEvent;
+use super::shard::{Chore, Context};
+use super::stores::{LinkEvent, StoreLinks};
 use super::timers::Alarm;
 use crate::traffic::Ask;
 use std::collections::VecDeque;
@@ -34,7 +36,8 @@ pub struct Homes {
     pub damaged_at: Option<Duration>,
     /// The last digest that an instance has told its stores of.
     head: Option<Digest>,
-    audited: Duration,
+    next_audit: Duration,
+    is_being_audited: bool,
 }
 
 impl Program {
@@ -139,42 +142,83 @@ impl Program {
             (LinkEvent::Send(_, ToStore::Ask { head }), _) => homes.head = Some(*head),
             (LinkEvent::Send(_, ToStore::Beat { acked }), Life::Open(_)) => {
                 homes.head = acked.or(homes.head);
-                homes.audit(cx);
+                homes.audit(self.slot, cx);
             }
             _ => {}
         }
         let links = it.stores.as_mut().expect("only an instance with copies has links");
+        if event.is_inbound() && matches!(it.life, Life::Booting(_)) && links.held.is_none() {
+            links.held = Some(VecDeque::new());
+            cx.chores.push_back(Chore::Links(it.address));
+        }
         cx.carry(it.address, it.client.host, links, event);
+    }
+
+    /// One of these messages can make a booting instance load its whole volume. They must keep their order.
+    pub fn deliver_held(&mut self, instance: u32, cx: &mut Context) {
+        let Some(links) = self.links_of(instance) else { return };
+        let (inbox, events) = (links.inbox.clone(), links.held.replace(VecDeque::new()));
+        let inbox = inbox.expect("the network is started first");
+        let deliver = move || events.into_iter().flatten().for_each(|it| it.deliver(&inbox));
+        self.aside(cx, deliver, move |program, (), cx| {
+            let address = Address { slot: program.slot, instance };
+            let Some(links) = program.links_of(instance) else { return };
+            if links.held.take_if(|held| held.is_empty()).is_none() {
+                cx.chores.push_back(Chore::Links(address));
+            }
+        });
+    }
+
+    fn links_of(&mut self, instance: u32) -> Option<&mut StoreLinks> {
+        let index = self.index_of(instance)?;
+        self.instances[index].stores.as_deref_mut()
     }
 }
 
 impl Homes {
     pub fn has_a_copy_on(&self, host: usize, cx: &Context) -> bool {
         let holds = |it: &CopiedVolume| {
-            it.homes().iter().any(|&machine| cx.stores.host_of(machine) == host)
-                || !cx.stores.fleet.shelf(host).files(it.id()).is_empty()
+            let machine = cx.network.hosts[host].machine.key.public();
+            it.group().zone_of(machine).is_some()
+                && (it.homes().contains(&machine) || cx.stores.has_files(host, it.id()))
         };
         self.volume.as_ref().is_some_and(holds)
     }
 
-    /// Hashes the copies that running stores believe in, while the volume has too few.
-    fn audit(&mut self, cx: &mut Context) {
-        let (Some(since), Some(volume), Some(head)) = (self.damaged_at, &self.volume, self.head)
-        else {
+    /// Hashes the copies of running stores, while the volume has too few. A modelled one must also believe in its copy.
+    fn audit(&mut self, slot: usize, cx: &mut Context) {
+        let (Some(_), Some(volume), Some(head)) = (self.damaged_at, &self.volume, self.head) else {
             return;
         };
-        if cx.now < self.audited + BEAT_INTERVAL / 2 {
+        if cx.now < self.next_audit || self.is_being_audited {
             return;
         }
-        self.audited = cx.now;
+        let hosts = volume.group().machines().map(|(_, machine)| cx.stores.host_of(machine));
+        let hosts = hosts.filter(|&host| !cx.stores.is_lost(host));
+        if let Some(real) = &cx.stores.real {
+            (self.next_audit, self.is_being_audited) = (cx.now + AUDIT_INTERVAL, true);
+            let mailbox = cx.mailbox.clone();
+            return real.audit(hosts, (volume.id(), head), move |is_whole| {
+                let sequel = move |program: &mut Program, cx: &mut Context| {
+                    program.homes.iter_mut().for_each(|it| it.take_verdict(is_whole, cx));
+                };
+                mailbox.post(Address { slot, instance: 0 }, Event::Sequel(Box::new(sequel)));
+            });
+        }
+        self.next_audit = cx.now + BEAT_INTERVAL / 2;
         let fleet = &cx.stores.fleet;
         let believes =
             |&host: &usize| fleet.core(host).is_some_and(|it| it.holds(volume.id(), head));
-        let hosts = volume.group().machines().map(|(_, machine)| cx.stores.host_of(machine));
         let believers = Vec::from_iter(hosts.filter(believes));
         let is_whole = |&&host: &&usize| fleet.shelf(host).verify(volume.id(), head).is_ok();
-        if believers.len() >= COPIES && believers.iter().filter(is_whole).count() >= COPIES {
-            self.damaged_at = None;
+        let has_three =
+            believers.len() >= COPIES && believers.iter().filter(is_whole).count() >= COPIES;
+        self.take_verdict(has_three, cx);
+    }
+
+    fn take_verdict(&mut self, has_three: bool, cx: &mut Context) {
+        self.is_being_audited = false;
+        if let Some(since) = self.damaged_at.take_if(|_| has_three) {
             cx.score.results.slowest_mending = cx.score.results.slowest_mending.max(cx.now - since);
         }
     }

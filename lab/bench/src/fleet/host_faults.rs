@@ -1,12 +1,10 @@
 //! The faults `host-loss` and `store-tamper`.
 
 use super::shard::Shard;
+use super::store_disks::KeptDisk;
 use super::timers::Alarm;
 use crate::workload::{FaultKind, HostLoss, ReturningDisk, StoreDamage, StoreTamper};
-use rand::Rng;
-use rand::seq::IndexedRandom;
 use std::time::Duration;
-use tallyguard_store_core::MemoryShelf;
 
 /// How far back an old disk is, unless the run is younger.
 const OLD: Duration = Duration::from_secs(10);
@@ -15,9 +13,9 @@ const OLD: Duration = Duration::from_secs(10);
 pub enum HostStep {
     /// Copies the disk, for the step that it holds.
     Keep(Duration, FaultKind),
-    Strike(FaultKind, MemoryShelf),
+    Strike(FaultKind, KeptDisk),
     /// With the disk that it had, or else with this one.
-    Return(Option<MemoryShelf>),
+    Return(Option<KeptDisk>),
 }
 
 impl Shard<'_> {
@@ -42,9 +40,9 @@ impl Shard<'_> {
                 let kept = match kind {
                     FaultKind::HostLoss(HostLoss { disk: ReturningDisk::Old, .. })
                     | FaultKind::StoreTamper(StoreTamper { how: StoreDamage::Old, .. }) => {
-                        self.cx.stores.fleet.shelf(host).snapshot()
+                        self.cx.stores.keep_disk(host)
                     }
-                    _ => MemoryShelf::default(),
+                    _ => KeptDisk::Empty,
                 };
                 self.cx.timers.set(at, Alarm::Host(host, HostStep::Strike(kind, kept)));
             }
@@ -67,14 +65,14 @@ impl Shard<'_> {
                 self.note_damage(host);
                 match how {
                     StoreDamage::Flip => self.flip_a_byte_of_each_copy(host),
-                    _ => self.cx.stores.fleet.shelf(host).restore(&kept),
+                    _ => self.cx.stores.restore_disk(host, kept),
                 }
             }
             HostStep::Strike(..) => unreachable!("no other fault is planned here"),
             // Of faults that overlap, the first to end brings the host back.
             HostStep::Return(_) if !self.cx.stores.is_lost(host) => {}
             HostStep::Return(disk) => {
-                disk.iter().for_each(|disk| self.cx.stores.fleet.shelf(host).restore(disk));
+                disk.into_iter().for_each(|disk| self.cx.stores.restore_disk(host, disk));
                 self.cut_off(host, false);
                 self.cx.start_store(host);
                 self.programs.iter_mut().for_each(|it| it.staff_homes(&mut self.cx));
@@ -104,17 +102,14 @@ impl Shard<'_> {
         for peer in 0..self.cx.stores.hosts.len() {
             if peer != host && self.group_of(peer) == self.group_of(host) {
                 let stays_cut = is_cut || self.cx.stores.is_lost(peer);
-                self.cx.stores.fleet.set_cut(self.cx.now, host, peer, stays_cut);
+                self.cx.stores.set_cut(self.cx.now, host, peer, stays_cut);
             }
         }
     }
 
     fn flip_a_byte_of_each_copy(&mut self, host: usize) {
-        let shelf = self.cx.stores.fleet.shelf(host);
         for volume in self.programs.iter().flat_map(|it| &it.homes).flat_map(|it| &it.volume) {
-            if let Some(&file) = shelf.files(volume.id()).choose(&mut self.cx.rng) {
-                shelf.flip(volume.id(), file, self.cx.rng.random());
-            }
+            self.cx.stores.flip_a_byte(host, volume.id(), &mut self.cx.rng);
         }
     }
 }

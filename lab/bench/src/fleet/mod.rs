@@ -15,17 +15,20 @@ mod network;
 mod placement;
 mod port;
 mod program;
+mod real_stores;
 mod score;
 mod script;
 mod shard;
 mod slow_disks;
 mod stages;
+mod store_disks;
 mod stores;
 mod timers;
 
 pub use clock::Clock;
 pub use disks::Disks;
 pub use placement::enrol_hosts;
+pub use real_stores::become_slow_store;
 pub use score::{Fate, Home, Intent, Score};
 
 use crate::plan::Plan;
@@ -33,6 +36,7 @@ use crate::results::{FleetResults, Part};
 use crate::site::Site;
 use crate::witness::{Event, Journal, SharedFile};
 use crate::workload::Workload;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
@@ -49,6 +53,8 @@ const USUAL_LOG: usize = 80 << 10;
 pub struct Setup<'a> {
     pub plan: &'a Plan,
     pub site: &'a Site,
+    /// The `tallyguard` binary.
+    pub image: &'a Path,
     /// See [`enrol_hosts`].
     pub machines: Vec<Machine>,
     pub part: Part,

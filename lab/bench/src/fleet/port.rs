@@ -11,7 +11,7 @@ use tallyguard_protocol::envelope::Envelope;
 use tallyguard_sdk::{Inbox, Link};
 
 /// One launch of one of a shard's programs.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Address {
     pub slot: usize,
     pub instance: u32,

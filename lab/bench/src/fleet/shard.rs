@@ -2,9 +2,11 @@
 
 use super::Setup;
 use super::boots::{Launch, Reason};
+use super::disks::Disk;
 use super::network::Network;
 use super::port::{Address, Event, Mailbox};
 use super::program::Program;
+use super::real_stores::RealStores;
 use super::score::{Home, Score};
 use super::stores::Stores;
 use super::timers::{Alarm, Timers};
@@ -59,6 +61,8 @@ pub struct Shard<'a> {
 pub enum Chore {
     /// Gives a booting instance what has come for it.
     Boot(Address, Captured),
+    /// Gives a booting instance what has come from its stores.
+    Links(Address),
     /// Follows the script of the program in this slot.
     Script(usize),
 }
@@ -129,7 +133,10 @@ impl<'a> Shard<'a> {
         let mut programs = Vec::new();
         for (index, &host) in hosts.iter().enumerate() {
             for number in workload.programs_on(host) {
-                let disk = setup.disks.open(&number.to_string())?;
+                let disk = match workload.has_copies() {
+                    true => Disk::Modelled(Default::default()),
+                    false => setup.disks.open(&number.to_string())?,
+                };
                 let home = Home { host: index, cell: setup.cell_of(number) };
                 programs.push(Program::new(
                     number,
@@ -145,12 +152,13 @@ impl<'a> Shard<'a> {
         let poll = Poll::new()?;
         let history =
             setup.history.clone().map(|(file, every)| History::new(file, setup.run, every));
+        let mailbox = Mailbox::new(mio::Waker::new(poll.registry(), BELL)?);
         let mut cx = Context {
             setup,
             now: setup.now(),
-            mailbox: Mailbox::new(mio::Waker::new(poll.registry(), BELL)?),
             network: Network::new(setup, hosts, poll.registry().try_clone()?, BELL.0 + 1),
-            stores: Stores::new(setup, hosts),
+            stores: Stores::new(setup, hosts, poll.registry(), &mailbox)?,
+            mailbox,
             keeps_standbys: true,
             timers: Timers::default(),
             witness: Witness::new(history, setup.journal.clone()),
@@ -166,6 +174,7 @@ impl<'a> Shard<'a> {
             failure: None,
         };
         (0..cx.stores.hosts.len()).for_each(|host| cx.start_store(host));
+        cx.stores.real.iter().for_each(RealStores::settle);
         Ok(Self {
             slots: programs.iter().map(|program| (program.number, program.slot)).collect(),
             programs,
@@ -207,7 +216,7 @@ impl<'a> Shard<'a> {
     }
 
     fn has_chores(&self) -> bool {
-        !self.cx.chores.is_empty() || self.may_launch()
+        !self.cx.chores.is_empty() || self.cx.stores.has_greetings() || self.may_launch()
     }
 
     /// Boots that are under way come before new launches.
@@ -221,7 +230,11 @@ impl<'a> Shard<'a> {
                 Some(Chore::Boot(to, envelope)) => {
                     self.programs[to.slot].deliver(to.instance, envelope, &mut self.cx)
                 }
+                Some(Chore::Links(to)) => {
+                    self.programs[to.slot].deliver_held(to.instance, &mut self.cx)
+                }
                 Some(Chore::Script(slot)) => self.programs[slot].follow_script(&mut self.cx),
+                None if self.cx.stores.greet() => {}
                 None => {
                     let launch = self.cx.launches.pop_front().expect("one waits");
                     self.programs[launch.slot].begin_boot(launch, &mut self.cx)?;
@@ -262,7 +275,11 @@ impl<'a> Shard<'a> {
         }
         self.poll.poll(&mut self.events, Some(Duration::ZERO))?;
         let sockets = self.events.iter().filter(|event| event.token() != BELL);
-        sockets.for_each(|event| self.cx.network.agents.ready(event));
+        for event in sockets {
+            if !self.cx.stores.real.as_mut().is_some_and(|stores| stores.note(event)) {
+                self.cx.network.agents.ready(event);
+            }
+        }
         Ok(())
     }
 

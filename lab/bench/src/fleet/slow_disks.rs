@@ -8,14 +8,16 @@ use super::timers::Alarm;
 use crate::plan::Plan;
 use crate::workload::FaultKind;
 use rand::Rng;
+use serde::{Deserialize, Serialize};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use tallyguard_sdk::FileName;
 use tallyguard_sdk::protocol::Hash;
 use tallyguard_sdk::{Completion, Disk, DiskOp, News};
 
 /// When one host's disk is slow, from the start of the measured time, and by how much.
+#[derive(Serialize, Deserialize)]
 pub struct SlowSpells(Vec<(Range<Duration>, RangeInclusive<Duration>)>);
 
 impl SlowSpells {
@@ -31,7 +33,7 @@ impl SlowSpells {
     }
 
     /// The delays of spells that overlap add up.
-    fn draw(&self, at: Duration, rng: &mut impl Rng) -> Duration {
+    pub fn draw(&self, at: Duration, rng: &mut impl Rng) -> Duration {
         let current = self.0.iter().filter(|(during, _)| during.contains(&at));
         current.map(|(_, delay)| rng.random_range(delay.clone())).sum()
     }
@@ -84,6 +86,23 @@ pub enum Access {
 }
 
 impl Context<'_> {
+    /// Real stores delay and count their own operations. `zero` is the start of the measured time.
+    pub fn announce_slow_spells(&self, zero: Duration) -> std::io::Result<()> {
+        let Some(real) = &self.stores.real else { return Ok(()) };
+        let zero = SystemTime::now() + zero - self.setup.now();
+        let hosts = self.network.hosts.iter().enumerate();
+        let mut slowed =
+            hosts.filter_map(|(store, host)| Some((store, host.slow_spells.as_ref()?)));
+        slowed.try_for_each(|(store, spells)| real.announce_spells(store, spells, zero))
+    }
+
+    pub fn count_real_stores_delays(&mut self) {
+        let Some(real) = &self.stores.real else { return };
+        for (store, host) in self.network.hosts.iter().enumerate() {
+            real.count_delays(store, host.number, &mut self.score.results.delayed);
+        }
+    }
+
     /// Draws and counts what a slow spell adds to one use of the disk of one of the shard's hosts.
     pub fn delay(&mut self, host: usize, access: Access) -> Duration {
         let host = &self.network.hosts[host];

@@ -2,6 +2,7 @@
 
 use super::boots::Reason;
 use super::program::Program;
+use super::real_stores::RealStores;
 use super::script::{self, Step};
 use super::shard::Shard;
 use crate::machine::grow_heap;
@@ -26,6 +27,7 @@ impl Shard<'_> {
         self.work_until(|shard| shard.cx.setup.signals.start.get().is_some())?;
         self.play()?;
         self.reboot()?;
+        self.cx.count_real_stores_delays();
         let mut results = self.cx.score.finish();
         results.violations.merge(self.cx.witness.close(self.cx.now)?);
         Ok(results)
@@ -78,6 +80,7 @@ impl Shard<'_> {
             }
         }
         self.plan_host_faults(zero);
+        self.cx.announce_slow_spells(zero)?;
         let over = end.max(zero + setup.plan.last_fault_ends());
         self.work_until(|shard| shard.cx.now + LOOK_UP >= zero)?;
         let earlier_hedges = self.cx.network.hedges();
@@ -121,6 +124,7 @@ impl Shard<'_> {
             self.cx.kill_store(host);
             self.cx.start_store(host);
         }
+        self.cx.stores.real.iter().for_each(RealStores::settle);
         self.come_to_rest()?;
         for program in self.programs.iter().filter(|program| program.owner.is_none()) {
             let finding = format!("program {}: {}", program.number, self.why_not(program));

@@ -1,15 +1,19 @@
-//! A shard's stores: the real cores, on modelled disks, reading heads through their hosts' agents.
+//! A shard's stores, which read heads through their hosts' agents.
 //!
-//! A group's hosts share a shard, so a message to a store is a call. It is not encrypted.
+//! With modelled disks they are the real cores. A group's hosts share a shard, so a message to such a store is a
+//! call, and is not encrypted. With real disks they are [processes](super::real_stores).
 
 use super::Setup;
 use super::network::Client;
-use super::port::{Address, Event, Port};
+use super::port::{Address, Event, Mailbox, Port};
+use super::real_stores::{LinkEnd, RealStores, SocketOrder};
 use super::shard::Context;
 use super::slow_disks::Access;
 use super::timers::Alarm;
+use mio::Registry;
 use rand::Rng;
 use rustc_hash::FxHashMap;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 use std::{fmt, io};
@@ -19,7 +23,7 @@ use tallyguard_protocol::envelope::Envelope;
 use tallyguard_protocol::head_reader::HeadReader;
 use tallyguard_protocol::ids::PublicKey;
 use tallyguard_protocol::keys::Secret;
-use tallyguard_protocol::store_link::{LinkPeer, ProgramPeer};
+use tallyguard_protocol::store_link::{LinkPeer, ProgramPeer, StoreLink};
 use tallyguard_protocol::token::{Credentials, Identity};
 use tallyguard_sdk::copies::{
     BEAT_INTERVAL, FromStore, StoreInbox, StoreLinkId, StoreNetwork, ToStore,
@@ -71,66 +75,98 @@ impl StoreNetwork for Port {
 /// Stores are numbered as the shard's hosts are. With one copy there are none.
 #[derive(Default)]
 pub struct Stores {
+    /// It is empty if the disks are real.
     pub fleet: StoreFleet,
+    pub real: Option<RealStores>,
     pub hosts: Vec<StoreHost>,
     by_machine: FxHashMap<PublicKey, usize>,
-    callers: FxHashMap<u64, Caller>,
+    callers: FxHashMap<u64, LinkEnd>,
     readers_ticked: Duration,
 }
 
 #[derive(Default)]
 pub struct StoreHost {
     /// None while the host is lost.
-    reader: Option<(HeadReader, Client)>,
+    client: Option<Client>,
+    /// A real store has its own.
+    reader: Option<HeadReader>,
     /// Links that its loss has ended. Their other ends learn so only when it is back.
-    broken_callers: Vec<Caller>,
+    broken_callers: Vec<LinkEnd>,
     pub broken_links: Vec<(usize, LinkNumber)>,
-}
-
-#[derive(Clone, Copy)]
-struct Caller {
-    address: Address,
-    link: StoreLinkId,
-    /// What the two zones add to a message and its answer.
-    round_trip: Duration,
 }
 
 /// One instance's side of its links.
 pub struct StoreLinks {
     peer: LinkPeer,
-    inbox: Option<StoreInbox>,
+    /// Only links to real stores have handshakes.
+    credentials: Option<Box<Credentials>>,
+    pub inbox: Option<StoreInbox>,
     pub open: Vec<(StoreLinkId, usize, LinkNumber)>,
+    /// What has come during a boot, and waits for a chore. None unless such a chore is due or under way.
+    pub held: Option<VecDeque<LinkEvent>>,
 }
 
 impl StoreLinks {
     /// None with one copy.
-    pub fn of(credentials: &Credentials) -> Option<Box<Self>> {
+    pub fn of(credentials: &Credentials, stores: &Stores) -> Option<Box<Self>> {
         let volume = CopiedVolume::of_launch(credentials)?;
         let Identity { manifest, machine, key, .. } = credentials.identity();
         let (zone, launch) = (volume.group().zone_of(machine)?, key.owner_id());
         let security_version = manifest.security_version;
         let peer = ProgramPeer { machine, zone, launch, security_version, volume };
-        Some(Box::new(Self { peer: LinkPeer::Program(peer.into()), inbox: None, open: Vec::new() }))
+        let for_links = || Credentials {
+            token: credentials.token.clone(),
+            launch_key: credentials.launch_key.clone(),
+            sealing_key: Secret::from_bytes([0; 32]),
+        };
+        let (peer, credentials) =
+            (LinkPeer::Program(peer.into()), stores.real.is_some().then(|| for_links().into()));
+        Some(Box::new(Self { peer, credentials, inbox: None, open: Vec::new(), held: None }))
+    }
+}
+
+impl LinkEvent {
+    pub fn is_inbound(&self) -> bool {
+        matches!(self, Self::Up(_) | Self::Receive(..) | Self::Down(_))
+    }
+
+    pub fn deliver(self, inbox: &StoreInbox) {
+        match self {
+            Self::Up(id) => inbox.link_up(id),
+            Self::Receive(id, message) => inbox.receive(id, message),
+            Self::Down(id) => inbox.link_down(id),
+            _ => unreachable!("only what is inbound is delivered"),
+        }
     }
 }
 
 impl Stores {
-    pub fn new(setup: &Setup, hosts: &[usize]) -> Self {
+    pub fn new(
+        setup: &Setup,
+        hosts: &[usize],
+        registry: &Registry,
+        mailbox: &Arc<Mailbox>,
+    ) -> io::Result<Self> {
         let workload = &setup.plan.workload;
         if !workload.has_copies() {
-            return Self::default();
+            return Ok(Self::default());
         }
         let delays = FleetDelays { network: workload.zone_rtt() / 2, ..FleetDelays::default() };
         let fleet = StoreFleet::new(delays, workload.seed ^ hosts[0] as u64).with_timed_disks();
-        let mut stores = Self { fleet, ..Self::default() };
-        for &host in hosts {
+        let real = setup.disks.real.as_ref();
+        let real = real.map(|(folder, _)| RealStores::new(setup, hosts, folder, registry, mailbox));
+        let mut stores = Self { fleet, real: real.transpose()?, ..Self::default() };
+        for (index, &host) in hosts.iter().enumerate() {
             let (machine, authority) = (setup.machines[host].key.public(), setup.site.authority());
             let (capacity, seed, periods) = (u64::MAX / 2, 0, Default::default());
-            let settings = CoreSettings { machine, authority, capacity, seed, periods };
-            stores.by_machine.insert(machine, stores.fleet.add(setup.now(), settings));
+            if stores.real.is_none() {
+                let settings = CoreSettings { machine, authority, capacity, seed, periods };
+                stores.fleet.add(setup.now(), settings);
+            }
+            stores.by_machine.insert(machine, index);
             stores.hosts.push(StoreHost::default());
         }
-        stores
+        Ok(stores)
     }
 
     pub fn host_of(&self, machine: PublicKey) -> usize {
@@ -138,18 +174,32 @@ impl Stores {
     }
 
     pub fn is_lost(&self, host: usize) -> bool {
-        self.hosts[host].reader.is_none()
+        self.hosts[host].client.is_none()
+    }
+
+    pub fn has_greetings(&self) -> bool {
+        self.real.as_ref().is_some_and(|it| !it.sockets.greetings.is_empty())
+    }
+
+    /// Takes one step of a handshake, if one waits.
+    pub fn greet(&mut self) -> bool {
+        let Some(RealStores { sockets, .. }) = &mut self.real else { return false };
+        sockets.greetings.pop_front().map(|link| sockets.serve(link)).is_some()
     }
 }
 
 impl Context<'_> {
     pub fn start_store(&mut self, host: usize) {
-        self.stores.fleet.start(self.now, host);
         let credentials = self.setup.site.store_credentials(&self.network.hosts[host].machine);
-        let reader = HeadReader::new(Arc::new(credentials), &Secret::random());
         let store = &mut self.stores.hosts[host];
-        store.reader = Some((reader, self.network.connect_store(host)));
-        for Caller { address, link, .. } in store.broken_callers.drain(..) {
+        store.client = Some(self.network.connect_store(host));
+        if let Some(real) = &self.stores.real {
+            real.start(host, credentials);
+        } else {
+            self.stores.fleet.start(self.now, host);
+            store.reader = Some(HeadReader::new(Arc::new(credentials), &Secret::random()));
+        }
+        for LinkEnd { address, link, .. } in store.broken_callers.drain(..) {
             self.mailbox.post(address, Event::Stores(LinkEvent::Down(link)));
         }
         for (store, link) in std::mem::take(&mut store.broken_links) {
@@ -159,8 +209,12 @@ impl Context<'_> {
 
     /// Cuts its power. No caller is told.
     pub fn kill_store(&mut self, host: usize) {
-        if let Some((_, client)) = self.stores.hosts[host].reader.take() {
+        self.stores.hosts[host].reader = None;
+        if let Some(client) = self.stores.hosts[host].client.take() {
             self.network.disconnect(client);
+        }
+        if let Some(real) = &self.stores.real {
+            return real.freeze(host);
         }
         self.stores.fleet.run_until(self.now);
         self.carry_for_stores();
@@ -181,7 +235,10 @@ impl Context<'_> {
             (LinkEvent::Dial(link, machine), _) => self.dial(from, host, links, link, machine),
             (LinkEvent::Send(id, message), _) => {
                 if let Some((_, store, link)) = place(id).map(|at| links.open[at]) {
-                    self.stores.fleet.request(self.now, store, link, message);
+                    match &mut self.stores.real {
+                        Some(real) => real.order(link, SocketOrder::Send(message)),
+                        None => self.stores.fleet.request(self.now, store, link, message),
+                    }
                 }
             }
             (LinkEvent::HangUp(id), _) => {
@@ -194,11 +251,14 @@ impl Context<'_> {
                 inbox.tick();
                 self.set_beat((due + BEAT_INTERVAL).max(self.now), from);
             }
-            (LinkEvent::Up(id), Some(inbox)) => inbox.link_up(id),
-            (LinkEvent::Receive(id, message), Some(inbox)) => inbox.receive(id, message),
-            (LinkEvent::Down(id), Some(inbox)) => {
-                links.open.retain(|&(it, ..)| it != id);
-                inbox.link_down(id);
+            (event, Some(inbox)) => {
+                if let LinkEvent::Down(id) = event {
+                    links.open.retain(|&(it, ..)| it != id);
+                }
+                match &mut links.held {
+                    Some(held) => held.push_back(event),
+                    None => event.deliver(inbox),
+                }
             }
         }
     }
@@ -216,17 +276,30 @@ impl Context<'_> {
         machine: PublicKey,
     ) {
         let (store, workload) = (self.stores.host_of(machine), &self.setup.plan.workload);
-        let Some(number) = self.stores.fleet.connect(self.now, store, links.peer.clone()) else {
+        if self.stores.is_lost(store) {
             return self.tell(address, DIAL_TIMEOUT, LinkEvent::Down(link));
-        };
+        }
         let zone = |host: usize| workload.zone_of(self.network.hosts[host].number);
         let round_trip = workload.zone_rtt() * u32::from(zone(host) != zone(store));
-        self.stores.callers.insert(number.0, Caller { address, link, round_trip });
+        let end = LinkEnd { address, link, round_trip };
+        if let (Some(real), Some(credentials), Some(inbox)) =
+            (&mut self.stores.real, &links.credentials, &links.inbox)
+        {
+            let (number, cipher) = (real.next_link(), StoreLink::dial(credentials, machine));
+            real.order(number, SocketOrder::Dial(end, inbox.clone(), real.address(store), cipher));
+            return links.open.push((link, store, number));
+        }
+        let number = self.stores.fleet.connect(self.now, store, links.peer.clone());
+        let number = number.expect("a host that is not lost runs its store");
+        self.stores.callers.insert(number.0, end);
         links.open.push((link, store, number));
         self.tell(address, round_trip, LinkEvent::Up(link));
     }
 
     pub fn hang_up(&mut self, store: usize, link: LinkNumber) {
+        if let Some(real) = &mut self.stores.real {
+            return real.order(link, SocketOrder::HangUp);
+        }
         self.stores.callers.remove(&link.0);
         self.stores.fleet.disconnect(self.now, store, link);
     }
@@ -240,6 +313,15 @@ impl Context<'_> {
 
     /// Gives the stores the time, and what their agents have brought.
     pub fn turn_stores(&mut self) {
+        if let Some(real) = &mut self.stores.real {
+            self.network.for_stores.drain(..).for_each(|(to, it)| real.give_to_store(to, &it));
+            for (host, envelope) in real.doors.heard.drain(..) {
+                if let Some(client) = self.stores.hosts[host].client {
+                    self.network.send(self.setup, client, envelope, self.now);
+                }
+            }
+            return real.take_failure().into_iter().for_each(|error| self.fail(error));
+        }
         self.stores.fleet.run_until(self.now);
         for (host, envelope) in std::mem::take(&mut self.network.for_stores) {
             self.use_reader(host, |reader, now| reader.receive(envelope.envelope(), now));
@@ -257,7 +339,11 @@ impl Context<'_> {
     }
 
     fn use_reader(&mut self, host: usize, input: impl FnOnce(&mut HeadReader, Duration)) {
-        let Some((reader, client)) = &mut self.stores.hosts[host].reader else { return };
+        let StoreHost { reader: Some(reader), client: Some(client), .. } =
+            &mut self.stores.hosts[host]
+        else {
+            return;
+        };
         input(reader, self.now);
         while let Some(reading) = reader.next_reading() {
             self.stores.fleet.give_reading(self.now, host, reading);
@@ -271,6 +357,11 @@ impl Context<'_> {
 
     /// Times the stores' disks, and posts their answers.
     pub fn carry_for_stores(&mut self) {
+        if let Some(real) = &mut self.stores.real {
+            for (to, event) in std::mem::take(&mut real.sockets.news) {
+                self.tell(to.address, to.round_trip, event);
+            }
+        }
         while let Some(output) = self.stores.fleet.next_output() {
             match output {
                 FleetOutput::Answer { link, message, .. } => {

@@ -57,5 +57,17 @@ fn what_needs_another_number_of_copies_is_refused() {
     run(&mut Bench::new(&loss).command(&[])).fails(2, "needs `copies = 3`");
     let rollback = r#"at_s = 1, kind = "program-rollback", programs = 1, for_s = 1"#;
     run(&mut with_copies(&[rollback]).command(&[])).fails(2, "needs one copy");
-    run(&mut with_copies(&[]).command(&["--host-disk", "real"])).fails(2, "can only be modelled");
+    run(&mut with_copies(&[]).command(&["--host-disk", "none"])).fails(2, "the hosts need disks");
+}
+
+#[test]
+fn real_stores_outlast_a_slow_disk_and_a_lost_host() {
+    let faults = [
+        r#"at_s = 0, kind = "host-slow-disk", zone = 1, for_s = 1, delay_ms = 20"#,
+        r#"at_s = 1.1, kind = "host-loss", hosts = 1, for_s = 2"#,
+    ];
+    let report = with_copies(&faults).passes(&["--host-disk", "real"]);
+    assert_eq!((report.arrivals(), report.get("copies.unmended")), (ARRIVALS, 0.0));
+    assert!(report.get("takeovers.count") > 0.0 && report.get("copies.mend_s") >= 2.0);
+    assert!(report.get("slow_disks.syncs") > 0.0 && report.0["host_disk"] == "real");
 }
