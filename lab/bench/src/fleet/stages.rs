@@ -142,8 +142,10 @@ impl Shard<'_> {
     fn come_to_rest(&mut self) -> Result<()> {
         self.cx.last_progress = self.cx.read_clock();
         self.work_until(|shard| {
-            shard.programs.iter().all(Program::is_at_rest)
-                || shard.cx.now > shard.cx.last_progress + shard.cx.timeout() + TIMEOUT
+            // The check of a large volume's content can take minutes.
+            let is_stuck = shard.cx.now > shard.cx.last_progress + shard.cx.timeout() + TIMEOUT
+                && shard.programs.iter().all(|it| it.asides == 0);
+            is_stuck || shard.programs.iter().all(Program::is_at_rest)
         })
     }
 
