@@ -45,7 +45,7 @@ directory reports only what it holds as room, so the core's one rule refuses gro
 - **A close waited for itself.** No merge began once a close had, and the last writes were waiting for merges.
 - **The first spill refused writes in the room that a checkpoint had needed.** The frozen table counted in full while it was written, and the reserve came on top. The reserve now lends to that spill.
 - **A boot could not take over from a busy merger.** A segment of the head had often gone before it was hashed, so no look was whole and none earned a fence. One that the boot has seen and that has since vanished now
-  stops a claim, but not a fence. A damaged one, or one that never came, stops both.
+  stops a claim, and stops a fence until a later head has dropped it ([Z200](bugs/Z200-a-refused-boot-fences-a-large-volumes-owner.md)). A damaged one, or one that never came, stops both.
 
 ## Checks
 

@@ -90,7 +90,7 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z190](Z190-quick-spares-take-the-votes-of-a-sound-majority.md) | Quick spares take the votes of a sound majority. | fixed | two_quick_voters_and_a_spare_take_no_vote_from_the_majority |
 | [Z191](Z191-a-slow-voter-gets-no-permit-to-stop.md) | A slow voter gets no permit to stop. | open | |
 | [Z192](Z192-the-benchmark-passes-without-mending.md) | The benchmark can pass though copies do not mend, or standbys depose live owners. | partly fixed | |
-| [Z200](Z200-a-refused-boot-fences-a-large-volumes-owner.md) | A refused boot fences a large volume's owner. | open | known_issue_a_boot_that_is_refused_fences_no_owner_of_a_large_volume |
+| [Z200](Z200-a-refused-boot-fences-a-large-volumes-owner.md) | A refused boot fences a large volume's owner. | fixed | `a_boot_that_has_found_a_segment_gone_fences_nobody_unless_a_merge_has_replaced_it` |
 | [Z66](Z66-a-copy-at-a-running-nodes-path.md) | A copy at a running node's data path is an old disk. | fixed | `a_recovery_does_not_take_the_copy_that_a_running_node_was_given_for_its_log` |
 | [Z67](Z67-a-copy-of-a-log-of-0.6-resumes.md) | A copy of a log of 0.6 resumes. | documented limit | `limit_a_copy_of_a_log_of_0_6_resumes_and_a_recovery_from_the_original_loses_writes` |
 | [Z80](Z80-a-late-disk-with-a-successors-logs-stopped-nothing.md) | A late disk that held only a successor's logs stopped no plan. | fixed | `a_late_disk_with_only_a_better_successors_logs_stops_the_plan_that_would_drop_it` |

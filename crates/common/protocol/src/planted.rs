@@ -26,6 +26,7 @@ pub enum Bug {
     MarkIgnoresSegments,
     ReportsDamageUnconfirmed,
     BootSkipsSegments,
+    VanishedSegmentEarnsAFence,
     ReplayDropsDeletions,
     StandbyTrustsItsDisk,
     StandbyAppliesUnackedRecords,

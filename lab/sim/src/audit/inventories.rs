@@ -54,6 +54,13 @@ impl World {
 }
 
 impl Inventories {
+    /// The segments of the head that this boot last looked for.
+    pub fn segments_sought_by(&self, id: ProgramId) -> Vec<FileName> {
+        let state = self.writers.get(&id).and_then(|writing| self.states.get(&writing.head?));
+        let files = state.into_iter().flat_map(|(needs, _)| needs.files());
+        files.map(|listed| listed.file).filter(|file| file.is_segment()).collect()
+    }
+
     fn take_op(&mut self, id: ProgramId, volume: VolumeId, op: &DiskOp) -> Checked {
         let writing = self.writers.entry(id).or_default();
         match *op {

@@ -6,6 +6,7 @@
 //! | `records` | All that cells have shown of one volume fits one history, in whatever order it came |
 //! | `durability` | Enough nodes have synced what an answer shows |
 //! | `inventories` | Each head lists a whole chain of files, none of which was dead under an earlier head |
+//! | `fences` | A boot fences only if the disk that it last checked was sound |
 //! | `floors` | A floor binds from its receipt on |
 //! | `orders` | A refusal is final |
 //! | `promotions` | A standby takes only the epoch that it was promoted at, or one with no owner |
@@ -18,6 +19,7 @@ mod answers;
 mod cells;
 mod durability;
 mod events;
+mod fences;
 mod floors;
 mod identities;
 mod inventories;
@@ -35,6 +37,7 @@ use tallyguard_protocol::ids::CellId;
 pub struct Audit {
     volumes: BTreeMap<usize, records::Shown>,
     syncs: durability::Syncs,
+    fences: BTreeMap<ProgramId, fences::FenceWatch>,
     floors: floors::Floors,
     identities: identities::Identities,
     inventories: inventories::Inventories,

@@ -236,7 +236,7 @@ impl World {
         self.disk(id).crash(&mut self.rng.0);
     }
 
-    pub(super) fn disk(&self, id: ProgramId) -> ModelDisk {
+    pub fn disk(&self, id: ProgramId) -> ModelDisk {
         self.volumes[self.programs[id].volume].disks[self.programs[id].disk].clone()
     }
 
@@ -258,6 +258,7 @@ impl World {
 
     fn start(&mut self, id: ProgramId, lane: Lane, op: DiskOp) {
         self.update_copy(id, &op);
+        self.note_check(id, &op);
         let volume = &self.volumes[self.programs[id].volume];
         let (is_full, stalled_until) = (self.now < volume.full_until, volume.stalled_until);
         let is_failing = self.now < volume.failing_until;

@@ -49,11 +49,14 @@ impl World {
             {
                 return;
             }
-            DiskOp::List { .. } if self.rng.chance(0.2) => return,
+            DiskOp::List { .. } if self.rng.chance(0.2) => {
+                return self.note_shown_copy(id, self.disk(id).snapshot() == self.snapshot(volume));
+            }
             DiskOp::List { .. } if self.rng.chance(0.2) => self.tampered(volume),
             DiskOp::List { .. } | DiskOp::Sync(_) => self.snapshot(volume),
             _ => return,
         };
+        self.note_shown_copy(id, shown == self.snapshot(volume));
         self.volumes[volume].disks[disk].restore(&shown);
     }
 }

@@ -89,6 +89,7 @@ impl World {
         let volume = volume.expect("its MAC was checked");
         let asked = self.audit_request(id, volume, *request);
         self.audit_promotion(volume, *request);
+        self.audit_fence(*request);
         // Hellos name no launch here. So a first read stands for a limited key's hello, whose entry
         // then races the claims, moves and orders for that volume.
         if volume % 2 == 1 && request.caller.sender.native && request.command == Command::Head {

@@ -2,8 +2,10 @@
 
 use super::NEED_SPILLS;
 use super::planted::is_caught_when_run;
+use crate::faults::{Fault, ProgramFault};
 use crate::hard::Hard;
 use crate::plan::Plan;
+use crate::rng::ms;
 use crate::story::{Run, run_with};
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -27,9 +29,7 @@ fn play(seeds: Range<u64>) {
     let mut reached = BTreeSet::new();
     for seed in seeds {
         let run = run(seed);
-        // That one is the known issue below.
-        let violation = run.violation.filter(|it| !it.starts_with("fenced_by_a_refused_boot"));
-        assert_eq!(violation, None, "seed {seed}");
+        assert_eq!(run.violation, None, "seed {seed}");
         reached.extend(run.reached);
     }
     let wanted = Hard::ALL.iter().filter(|state| NEED_SPILLS.contains(state));
@@ -50,12 +50,6 @@ fn volumes_that_spill_and_merge_keep_every_promise_at_length() {
     std::thread::scope(|scope| {
         (0..8).for_each(|part| _ = scope.spawn(move || play(part * 1000..(part + 1) * 1000)));
     });
-}
-
-#[test]
-#[should_panic = "fenced_by_a_refused_boot"]
-fn known_issue_a_boot_that_is_refused_fences_no_owner_of_a_large_volume() {
-    [45, 2112].into_iter().for_each(|seed| assert_eq!(run(seed).violation, None));
 }
 
 #[test]
@@ -81,6 +75,24 @@ fn a_fenced_owner_that_reports_damage_is_caught() {
 #[test]
 fn a_boot_that_checks_no_segment_is_caught() {
     is_caught_when_run(run, SEEDS, Bug::BootSkipsSegments, "booted on the damaged");
+}
+
+/// Boots race a busy owner, while segments are damaged.
+fn run_races(seed: u64) -> Run {
+    run_with(seed, |rng| {
+        let faults = [ProgramFault::Clone, ProgramFault::DamageSegment].map(Fault::Program).into();
+        Plan { faults, between_calls: ms(3), ..Plan::draw(rng).with_spills(rng) }
+    })
+}
+
+#[test]
+fn boots_that_race_an_owner_beside_damaged_segments_keep_every_promise() {
+    (0..24).for_each(|seed| assert_eq!(run_races(seed).violation, None, "seed {seed}"));
+}
+
+#[test]
+fn a_fence_beside_a_segment_that_has_vanished_is_caught() {
+    is_caught_when_run(run_races, SEEDS, Bug::VanishedSegmentEarnsAFence, "damaged at its check");
 }
 
 #[test]

@@ -9,7 +9,7 @@ use super::claimant::Claimant;
 use super::group::check_group;
 use super::load::{LoadStep, Loader};
 use super::replay::Loaded;
-use super::segment_check::{SegmentCheck, UnsoundSegments};
+use super::segment_check::SegmentCheck;
 use super::survey::{FileSurvey, Findings};
 use super::{Launch, Purpose};
 use crate::disk::{BootFiles, DiskOp, DiskReply, FileKind, FileName, GroupId, SegmentDepth};
@@ -258,6 +258,12 @@ impl DiskCheck {
             claimant.note_catch_up(self.loaded.new_bytes + unhashed);
         }
         let Some(check) = check else { return self.judge(refusal, Ok(()), claimant) };
+        // Another check could lack what the owner has replaced since, and so on for ever. A claim needs one, though.
+        let may_end_well =
+            self.purpose == Purpose::Verify || refusal.is_none() && claimant.is_awaited();
+        if check.vindicates_the_last() && !may_end_well {
+            return self.judge(refusal, Ok(()), claimant);
+        }
         self.stage = CheckStage::Segments(refusal);
         Ok(Some(check.op()))
     }
@@ -265,11 +271,13 @@ impl DiskCheck {
     fn judge(
         &mut self,
         refusal: Option<Error>,
-        segments: Result<(), UnsoundSegments>,
+        segments: Result<(), Error>,
         claimant: &mut Claimant,
     ) -> CheckProgress {
-        let is_whole = segments.as_ref().err().is_none_or(|it| it.may_be_replaced);
-        let refusal = refusal.or(segments.err().map(|it| it.refusal));
+        let is_whole = segments.is_ok()
+            || Bug::VanishedSegmentEarnsAFence.is_planted()
+                && self.segments.as_ref().is_some_and(SegmentCheck::has_only_vanished);
+        let refusal = refusal.or(segments.err());
         if !claimant.judge(refusal.map_or(Ok(()), Err), is_whole)? {
             return Ok(None);
         }

@@ -13,18 +13,13 @@ pub(super) struct SegmentCheck {
     segments: Vec<Listed>,
     /// Those that the last check found sound.
     sound: BTreeSet<FileName>,
-}
-
-/// Why the segments will not do.
-pub(super) struct UnsoundSegments {
-    pub refusal: Error,
-    /// Each was there a moment ago, and has gone. A busy owner's merges do that.
-    pub may_be_replaced: bool,
+    /// Those that it found missing, if each had been there a moment before and nothing else was wrong.
+    vanished: Vec<FileName>,
 }
 
 impl SegmentCheck {
     pub fn new(depth: SegmentDepth) -> Self {
-        Self { depth, segments: Vec::new(), sound: BTreeSet::new() }
+        Self { depth, segments: Vec::new(), sound: BTreeSet::new(), vanished: Vec::new() }
     }
 
     pub fn hashes(&self) -> bool {
@@ -38,6 +33,17 @@ impl SegmentCheck {
         new.map(|it| it.length as usize).sum()
     }
 
+    /// Whether all that the last check lacked has been replaced in the state of this one, as a busy owner's merges
+    /// do. That check was then sound after all. It says so once.
+    pub fn vindicates_the_last(&mut self) -> bool {
+        let vanished = std::mem::take(&mut self.vanished);
+        !vanished.is_empty() && self.segments.iter().all(|it| !vanished.contains(&it.file))
+    }
+
+    pub fn has_only_vanished(&self) -> bool {
+        !self.vanished.is_empty()
+    }
+
     pub fn op(&self) -> DiskOp {
         DiskOp::CheckSegments { segments: self.segments.clone(), depth: self.depth }
     }
@@ -47,11 +53,11 @@ impl SegmentCheck {
         &mut self,
         faults: &[(FileName, SegmentFault)],
         listing: &[FileName],
-    ) -> Result<(), UnsoundSegments> {
+    ) -> Result<(), Error> {
         let was_there = |file| self.sound.contains(file) || listing.binary_search(file).is_ok();
         let worst =
             faults.iter().find(|(file, fault)| *fault != SegmentFault::Missing || !was_there(file));
-        let may_be_replaced = worst.is_none();
+        self.vanished = faults.iter().filter(|_| worst.is_none()).map(|it| it.0).collect();
         let named = worst.or(faults.first());
         self.sound = self.segments.iter().map(|it| it.file).collect();
         faults.iter().for_each(|(file, _)| _ = self.sound.remove(file));
@@ -61,7 +67,6 @@ impl SegmentCheck {
             more => format!(", and {more} more of its segments are not sound"),
         };
         let advice = "A sound file of that name, from any copy of the volume, can replace it";
-        let refusal = corrupt(file, format_args!("{fault}{others}. {advice}"));
-        Err(UnsoundSegments { refusal, may_be_replaced })
+        Err(corrupt(file, format_args!("{fault}{others}. {advice}")))
     }
 }

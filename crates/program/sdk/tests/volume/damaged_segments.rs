@@ -2,6 +2,8 @@
 
 use crate::rig::{Event, Rig};
 use crate::spills::{filled, segments, spilling_rig};
+#[cfg(debug_assertions)]
+use tallyguard_protocol::planted::Bug;
 use tallyguard_sdk::instance::Purpose;
 use tallyguard_sdk::{Code, DiskOp, FileName, News};
 
@@ -188,4 +190,38 @@ fn a_copy_that_keeps_up_but_has_a_damaged_segment_fences_nobody() {
         let (booted, is_fenced) = race(seed, 1 + seed as usize, true);
         assert!(booted.is_err() && !is_fenced, "seed {seed}: {booted:?}");
     }
+}
+
+/// The owner writes before each step of a boot in its directory, and a segment is deleted just before that
+/// boot's check number `lost_at`. Returns whether the boot saw that, and fenced the owner all the same.
+fn fences_beside_a_lost_segment(lost_at: usize) -> bool {
+    let mut rig = spilling_rig(0);
+    let (owner, _) = filled(&mut rig, 600);
+    rig.shows_the_writer = true;
+    let (boot, oldest, mut checks) = (rig.launch(0, Purpose::Serve), segments(&rig, 0)[0], 0);
+    let is_a_check = |it: &Event| matches!(it, Event::Write(_, DiskOp::CheckSegments { .. }));
+    while rig.instance(boot).booted().is_none() {
+        rig.programs[boot].paused = true;
+        if rig.put(owner, "busy", "").is_err() {
+            return checks >= lost_at;
+        }
+        (rig.programs[owner].paused, rig.programs[boot].paused) = (true, false);
+        rig.step_where(|_| false);
+        checks += usize::from(rig.programs[boot].events.iter().any(is_a_check));
+        if checks == lost_at {
+            rig.disks[0].visible.0.remove(&oldest);
+        }
+        rig.step_or_tick();
+        while rig.step_where(|it| it.is_disk() && !is_a_check(it)) {}
+        rig.programs[owner].paused = false;
+    }
+    false
+}
+
+#[test]
+fn a_boot_that_has_found_a_segment_gone_fences_nobody_unless_a_merge_has_replaced_it() {
+    let fences = || (1..6).any(fences_beside_a_lost_segment);
+    assert!(!fences());
+    #[cfg(debug_assertions)]
+    assert!(Bug::VanishedSegmentEarnsAFence.plant(fences));
 }
