@@ -1,6 +1,6 @@
 # Damaged segments were counted as copies
 
-Status: fixed, but for rot that changes no file's time
+Status: fixed. [The scrub](../scrub.md) finds rot that changes no file's time
 Found by: reading where segments meet a store's restart, and then three real stores
 
 **How it showed.** A volume of 60 MB was idle. In each zone in turn, the store was stopped, six bytes of each segment were overwritten, and the store was started.

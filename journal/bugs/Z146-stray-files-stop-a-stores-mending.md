@@ -1,6 +1,6 @@
 # Stray files stop a store's mending
 
-Status: open, but for the second case
+Status: fixed, but for the third case
 Found by: putting wrong files into one real store's directory
 
 **How it showed.** Each of these left the volume with two copies, also after the store's restart. The program was not disturbed.
@@ -13,4 +13,5 @@ Found by: putting wrong files into one real store's directory
 
 **Cause.** With no key, a store cannot tell a foreign log from evidence. It looked for a head only in the last log whose name allows it. And it removes nothing that it did not make.
 
-**Fix.** A store now looks in earlier logs too, which `a_stray_log_does_not_hide_the_head` tests. The first case would need the volume's id in a log's clear header.
+**Fix.** A store now looks in earlier logs too, which `a_stray_log_does_not_hide_the_head` tests. The last 8 bytes of a file's salt are now the start of its
+volume's id, so the header kept its length, and a store takes no evidence from another volume's log. `another_volumes_log_proves_no_lost_writes` tests that.

@@ -45,7 +45,8 @@ static STORED: LazyLock<StoredFixture> = LazyLock::new(|| {
         Inventory { files: vec![checkpoint], mark: EPOCH, group: Some(owner.volume.group_id()) };
     let (fixed, inventory) =
         Clear { counter: LOG.counter, acked: None, inventory: Some(inventory) }.encode();
-    let header = [&block::preamble(&[1; 32])[..], &block::framing(32), &[0; 32], &[2; 16]].concat();
+    let preamble = block::preamble(&block::salt_of(owner.volume.id(), [1; 32]));
+    let header = [&preamble[..], &block::framing(32), &[0; 32], &[2; 16]].concat();
     let log =
         [&header[..], &block::framing(fixed.len() + inventory.len()), &fixed, &inventory, &[3; 16]]
             .concat();

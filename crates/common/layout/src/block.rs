@@ -3,13 +3,15 @@
 //! A block is its *framing*, then its clear part and its ciphertext, and then a tag.
 
 use tallyguard_protocol::cipher::TAG_LEN;
-use tallyguard_protocol::ids::Digest;
+use tallyguard_protocol::ids::{Digest, VolumeId};
 
 const MAGIC: &[u8; 7] = b"TGUARD\n";
 /// The version that is written, and the first that can be checked with no key.
 pub const VERSION: u8 = 4;
 const OLDEST_VERSION: u8 = 2;
 const SALT_LEN: usize = 32;
+/// A salt ends with this much of its volume's id.
+const BRAND_LEN: usize = 8;
 /// The magic, the version and a salt.
 pub const PREAMBLE_LEN: usize = MAGIC.len() + 1 + SALT_LEN;
 /// A block's length and that length's complement, so that damage is not taken for a cut.
@@ -41,6 +43,17 @@ pub enum Damage {
     /// A log has this version, whose digests need the volume's key.
     #[error("has format version {0}, which cannot be checked without the volume's key")]
     Keyed(u8),
+}
+
+/// The salt of a new file. It ends with the start of the volume's id, so that a party with no key can tell
+/// another volume's file.
+pub fn salt_of(volume: VolumeId, mut random: [u8; SALT_LEN]) -> [u8; SALT_LEN] {
+    random[SALT_LEN - BRAND_LEN..].copy_from_slice(&volume.0[..BRAND_LEN]);
+    random
+}
+
+pub(crate) fn is_branded_for(volume: VolumeId, header: &[u8; HEADER_LEN]) -> bool {
+    header[..PREAMBLE_LEN].ends_with(&volume.0[..BRAND_LEN])
 }
 
 /// The start of a new file.

@@ -13,7 +13,9 @@ use tallyguard_protocol::ids::{Digest, Hash, VolumeId};
 /// to try bytes that may be wrong.
 #[derive(Debug, Clone)]
 pub struct LogScanner {
+    volume: VolumeId,
     log: FileName,
+    is_foreign: bool,
     chain: LogChain,
     part: LogPiece,
     /// How much of that part is still to come.
@@ -71,7 +73,9 @@ impl LogScanner {
     /// It expects the first byte of `log`.
     pub fn new(volume: VolumeId, log: FileName) -> Self {
         Self {
+            volume,
             log,
+            is_foreign: false,
             chain: LogChain::new(volume, log),
             part: LogPiece::Header,
             missing: HEADER_LEN,
@@ -92,6 +96,11 @@ impl LogScanner {
     /// The digest that the log starts from, once its header has come.
     pub fn start(&self) -> Option<Digest> {
         self.start
+    }
+
+    /// Whether its header has come, and [names](block::salt_of) another volume.
+    pub fn is_foreign(&self) -> bool {
+        self.is_foreign
     }
 
     /// Takes bytes off the front of `bytes`, up to the end of the next record. None means that it has
@@ -155,7 +164,7 @@ impl LogScanner {
             VERSION => block::digest_in(&header)?,
             earlier => return Err(Damage::Keyed(earlier)),
         };
-        self.start = Some(start);
+        (self.start, self.is_foreign) = (Some(start), !block::is_branded_for(self.volume, &header));
         self.begin_record(start);
         self.hasher.update(&header);
         Ok(())

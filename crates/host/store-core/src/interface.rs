@@ -32,7 +32,7 @@ pub struct CoreSettings {
 pub struct StorePeriods {
     /// Between comparisons of a volume's directory with what the store believes, and between offers to a peer.
     pub look: Duration,
-    /// Between hashings of all of a volume's files.
+    /// The longest between hashings of a file. A small volume's are hashed at each look.
     pub rehash: Duration,
     /// The longest between readings of a head, while no owner beats.
     pub head: Duration,

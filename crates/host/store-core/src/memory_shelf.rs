@@ -79,6 +79,25 @@ impl MemoryShelf {
         }
     }
 
+    /// What the volume's files that have names hold.
+    pub fn read_files(&self, volume: VolumeId) -> Vec<(FileName, Vec<u8>)> {
+        let contents = self.contents();
+        let Some(directory) = contents.volumes.get(&volume) else { return Vec::new() };
+        let read = |it: ShelvedFile| (it.file, directory.files[&FileSlot::Named(it.file)].clone());
+        directory.named().map(read).collect()
+    }
+
+    /// Puts these in place of all the volume's files, and tells nobody.
+    pub fn replace_files(
+        &self,
+        volume: VolumeId,
+        files: impl Iterator<Item = (FileName, Vec<u8>)>,
+    ) {
+        if let Some(directory) = self.contents().volumes.get_mut(&volume) {
+            directory.files = files.map(|(file, bytes)| (FileSlot::Named(file), bytes)).collect();
+        }
+    }
+
     /// The volume's files that have names.
     pub fn files(&self, volume: VolumeId) -> Vec<FileName> {
         let contents = self.contents();

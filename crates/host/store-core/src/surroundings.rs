@@ -18,6 +18,8 @@ pub(crate) struct Surroundings {
     pub totals: StoreTotals,
     /// The sum of the quotas of the volumes that the store keeps.
     pub reserved: u64,
+    /// How many volumes the store knows.
+    pub volumes: usize,
     /// A manifest with a lower serial may be a retired key's.
     pub signer_serial: u32,
     links: BTreeMap<LinkNumber, CallerLink>,
@@ -51,6 +53,7 @@ impl Surroundings {
             turns: ChoreTurns::default(),
             totals: StoreTotals::default(),
             reserved: 0,
+            volumes: 0,
             signer_serial: 0,
             links: BTreeMap::new(),
             doubts_the_disk: false,
@@ -119,10 +122,14 @@ impl Surroundings {
         }
     }
 
-    /// A moment within the coming period, which differs between volumes and between launches of the store.
-    pub fn some_time_within(&self, period: Duration, volume: VolumeId) -> Duration {
+    /// It differs between volumes and between launches of the store.
+    pub fn lot_of(&self, volume: VolumeId) -> u16 {
         let lot = blake3::hash(&[&volume.0[..], &self.settings.seed.to_le_bytes()].concat());
-        let lot = u16::from_le_bytes(*lot.as_bytes().first_chunk().expect("a hash is longer"));
-        self.now + period / (1 << 16) * (u32::from(lot) + 1)
+        u16::from_le_bytes(*lot.as_bytes().first_chunk().expect("a hash is longer"))
+    }
+
+    /// A moment within the coming period, by the volume's lot.
+    pub fn some_time_within(&self, period: Duration, volume: VolumeId) -> Duration {
+        self.now + period / (1 << 16) * (u32::from(self.lot_of(volume)) + 1)
     }
 }

@@ -73,14 +73,22 @@ impl Replica {
     }
 
     pub fn suspect(&mut self, file: FileName) {
-        self.files.doubt(|it| it == file, Doubt::Suspected);
+        self.files.doubt(file, Doubt::Suspected);
         self.may_have_chores = true;
+    }
+
+    /// The gravest reason for which some file has yet to be hashed.
+    pub(super) fn doubt(&self) -> Option<Doubt> {
+        let in_hand = match self.chore {
+            Some(VolumeChore::Check { doubt, .. }) => doubt,
+            _ => None,
+        };
+        self.files.iter().map(|it| it.1.doubt).fold(in_hand, Ord::max)
     }
 
     /// Whether some file is thought to have changed, and has not been hashed since.
     pub(super) fn has_suspects(&self) -> bool {
-        matches!(self.chore, Some(VolumeChore::Check { doubt: Some(Doubt::Suspected), .. }))
-            || self.files.iter().any(|it| it.1.doubt == Some(Doubt::Suspected))
+        self.doubt() == Some(Doubt::Suspected)
     }
 
     pub(super) fn fetch(&mut self) -> Option<&mut Fetch> {
@@ -113,12 +121,6 @@ impl Replica {
     }
 
     pub(super) fn do_chores(&mut self, around: &mut Surroundings, wake: &mut NextWake) {
-        if wake.is_due(self.rehash_at) {
-            self.rehash_at = around.now + around.settings.periods.rehash;
-            wake.is_due(self.rehash_at);
-            self.files.doubt(|_| true, Doubt::Routine);
-            self.may_have_chores = true;
-        }
         loop {
             self.advance_fetch(around, wake);
             // A late removal must not take a file that has been fetched since.
@@ -350,8 +352,8 @@ impl Replica {
         }
         match self.end_chore(around) {
             Some(VolumeChore::Scan { log, index, .. }) => self.scanned(log, index),
-            Some(VolumeChore::Check { listed, check, .. }) => {
-                self.checked(listed, check.finish().is_ok(), around)
+            Some(VolumeChore::Check { listed, check, doubt }) => {
+                self.checked(listed, check.finish().is_ok(), doubt, around)
             }
             _ => {}
         }
@@ -373,14 +375,21 @@ impl Replica {
         }
     }
 
-    fn checked(&mut self, listed: Listed, is_sound: bool, around: &mut Surroundings) {
+    fn checked(
+        &mut self,
+        listed: Listed,
+        is_sound: bool,
+        doubt: Option<Doubt>,
+        around: &mut Surroundings,
+    ) {
         let kept = self.files.change(listed.file).expect("a chore's file is not swept");
         kept.proof = if is_sound { FileProof::Matches(listed) } else { FileProof::Fails(listed) };
         if !is_sound {
             around.totals.damaged_files += 1;
             kept.unread = (listed.file.kind == FileKind::Log).then_some(ScanStart::Beginning);
             (self.may_have_chores, self.whole_at) = (true, None);
-        } else if listed.file.is_segment() && kept.doubt.is_none() {
+        } else if listed.file.is_segment() && kept.doubt.is_none() && doubt != Some(Doubt::Routine)
+        {
             self.submit(DiskTask::NoteSound, VolumeOp::NoteSound(listed.file), around);
         }
     }

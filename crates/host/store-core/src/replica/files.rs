@@ -121,8 +121,8 @@ impl Holdings {
         self.files.remove(&file);
     }
 
-    pub fn doubt(&mut self, is_meant: impl Fn(FileName) -> bool, doubt: Doubt) {
-        for (_, holding) in self.files.iter_mut().filter(|(file, _)| is_meant(**file)) {
+    pub fn doubt(&mut self, file: FileName, doubt: Doubt) {
+        if let Some(holding) = self.files.get_mut(&file) {
             holding.doubt = holding.doubt.max(Some(doubt));
         }
     }

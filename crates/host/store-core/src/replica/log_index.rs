@@ -105,6 +105,9 @@ impl LogIndex {
     }
 
     pub fn testify(&self, witness: &mut Witness) {
+        if self.scanner.is_foreign() {
+            return;
+        }
         if let Some(start) = self.scanner.start().filter(|it| counter_of(*it) < self.log.counter) {
             witness.note_file(self.log, start);
         }

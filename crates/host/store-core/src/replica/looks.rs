@@ -12,7 +12,7 @@ use tallyguard_copies::{Cover, FromStore, Shortfall};
 use tallyguard_layout::{FileKind, FileName, counter_of};
 use tallyguard_protocol::ids::Digest;
 
-/// How long a tool's answer waits for the disk, or for a copy that may be only moments behind.
+/// How long a tool's answer waits for the disk, for the scrub, or for a copy that may be only moments behind.
 const COUNT_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
@@ -73,6 +73,7 @@ impl Replica {
             self.looks.due_at = around.now + around.settings.periods.look;
             wake.is_due(self.looks.due_at);
             self.looks.want();
+            self.scrub(around);
         }
         if self.looks.is_wanted && self.looks.expected.is_none() {
             let synced = self.files.iter().filter(|it| it.1.length > 0);
@@ -107,11 +108,18 @@ impl Replica {
             })
     }
 
-    pub fn count(&mut self, link: LinkNumber, head: Digest, cover: Option<u64>, now: Duration) {
+    pub fn count(
+        &mut self,
+        link: LinkNumber,
+        head: Digest,
+        cover: Option<u64>,
+        around: &Surroundings,
+    ) {
+        self.scrub(around);
         if self.heads.digest().is_none_or(|known| counter_of(known) < counter_of(head)) {
             self.heads.poll_soon();
         }
-        let (look, deadline) = (self.looks.want(), now + COUNT_PATIENCE);
+        let (look, deadline) = (self.looks.want(), around.now + COUNT_PATIENCE);
         self.counts.push(ToolQuestion { link, cover, head, look, deadline });
     }
 
@@ -121,7 +129,8 @@ impl Replica {
                 true => self.lack_for_a_tool(question.head),
                 false => Some(self.trouble().unwrap_or(Shortfall::Mending)),
             };
-            if lacks == Some(Shortfall::Mending) && !wake.is_due(question.deadline) {
+            let may_change = lacks.map_or(self.doubt().is_some(), |it| it == Shortfall::Mending);
+            if may_change && !wake.is_due(question.deadline) {
                 self.counts.push(question);
             } else if let Some(id) = question.cover {
                 let group =

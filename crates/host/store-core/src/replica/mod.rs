@@ -12,6 +12,7 @@ mod launches;
 mod leaving;
 mod log_index;
 mod looks;
+mod scrub;
 mod sweep;
 mod vacancy;
 
@@ -28,6 +29,7 @@ use inflow::Inflow;
 use launches::LinkedLaunch;
 use leaving::Departure;
 use looks::{DirectoryLooks, ToolQuestion};
+use scrub::Scrub;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
@@ -75,7 +77,7 @@ pub(crate) struct Replica {
     /// False only if no file is unread or doubted.
     may_have_chores: bool,
     mending: MendingRounds,
-    rehash_at: Duration,
+    scrub: Scrub,
     is_removing: bool,
     horizon: RecordHorizon,
     departure: Departure,
@@ -125,7 +127,7 @@ impl Replica {
             chore: None,
             may_have_chores: false,
             mending: MendingRounds::default(),
-            rehash_at: around.some_time_within(periods.rehash, id),
+            scrub: Scrub::new(around.now, around.lot_of(id)),
             is_removing: false,
             horizon: RecordHorizon::default(),
             departure: Departure::postponed(around),

@@ -76,7 +76,7 @@ impl StoreCore {
 
     /// Takes one input.
     pub fn handle(&mut self, now: Duration, input: StoreInput) {
-        self.around.now = now;
+        (self.around.now, self.around.volumes) = (now, self.volumes.len());
         match input {
             StoreInput::Accepted { link, peer } => self.accept(link, peer),
             StoreInput::Request { link, message } => {
@@ -271,7 +271,7 @@ impl StoreCore {
             (Peer(_), ToStore::AskCover { id, volume, head }) => {
                 // Too many at once must not end the link. The peer will ask again.
                 if self.volumes.contains_key(&volume) && self.around.owe_if_idle(link) {
-                    self.with(volume, |it, around| it.count(link, head, Some(id), around.now));
+                    self.with(volume, |it, around| it.count(link, head, Some(id), around));
                 } else {
                     self.around.send(link, FromStore::Covered { id, volume, cover: None });
                 }
@@ -281,7 +281,7 @@ impl StoreCore {
             }
             (Tool, ToStore::Count { volume, head }) if self.volumes.contains_key(&volume) => {
                 self.around.owe(link, 0)?;
-                self.with(volume, |it, around| it.count(link, head, None, around.now));
+                self.with(volume, |it, around| it.count(link, head, None, around));
             }
             (Tool, ToStore::Count { volume, .. }) => {
                 let (lacks, status) = (Some(Shortfall::Nothing), None);

@@ -2,7 +2,8 @@
 
 use crate::world::*;
 use tallyguard_copies::{FromStore, Shortfall, ToStore};
-use tallyguard_layout::{FileKind, FileName};
+use tallyguard_layout::{Clear, FileKind, FileName, Inventory, block};
+use tallyguard_protocol::ids::VolumeId;
 use tallyguard_store_core::{FileSlot, Shelf, ShelfOp, VolumeOp};
 
 #[test]
@@ -138,9 +139,51 @@ fn a_restart_rehashes_no_segment_but_a_suspicion_does() {
     world.sabotage(0).flip(volume, file, 5);
     world.start(0);
     world.wait(SECOND);
-    assert!(world.count(0).is_none() && !world.has_head(0));
+    assert!(world.fleet.core(0).unwrap().holds(volume, world.head()) && !world.has_head(0));
     world.redial(&mut owner, &[ToStore::Suspect { volume, file }]);
     assert!(world.mends(0, SECOND));
+}
+
+#[test]
+fn rot_in_an_idle_copy_is_mended_within_a_look_and_is_never_counted() {
+    let mut world = World::new(3, 0);
+    let owner = world.filled();
+    world.end(owner);
+    for listed in world.needs().files() {
+        for is_counted in [false, true] {
+            world.wait(SECOND);
+            let volume = world.volume;
+            world.sabotage(0).flip(volume, listed.file, listed.length / 2);
+            if is_counted {
+                assert!(world.count(0).is_some() || world.has_head(0), "{}", listed.file);
+            }
+            assert!(world.mends(0, PERIODS.look + SECOND), "{}", listed.file);
+        }
+    }
+}
+
+#[test]
+fn another_volumes_log_proves_no_lost_writes() {
+    let mut world = World::new(3, 0);
+    let owner = world.filled();
+    world.end(owner);
+    let (volume, log) = (world.volume, world.needs().log.unwrap().file);
+    let stray = FileName { counter: log.counter + (1 << 20), ..log };
+    for (maker, verdict) in [(VolumeId([7; 16]), None), (volume, Some(Shortfall::Frozen))] {
+        let preamble = block::preamble(&block::salt_of(maker, [1; 32]));
+        let header = [&preamble[..], &block::framing(32), &world.head().0, &[0; 16]].concat();
+        let inventory = Some(Inventory::default());
+        let (fixed, rest) = Clear { counter: stray.counter, acked: None, inventory }.encode();
+        let record =
+            [&block::framing(fixed.len() + rest.len())[..], &fixed, &rest, &[0; 16]].concat();
+        let (slot, pieces) = (FileSlot::Named(stray), vec![header.into(), record.into()]);
+        world.kill(0);
+        let write = ShelfOp::On(volume, VolumeOp::Write { slot, offset: 0, pieces });
+        world.sabotage(0).run(&write).unwrap();
+        world.start(0);
+        world.wait(SECOND);
+        assert_eq!(world.count(0), verdict);
+    }
 }
 
 #[test]

@@ -64,8 +64,12 @@ impl Pen {
         let (file, start, mut bytes) = match self.log {
             Some(log) => (log.file, log.length, Vec::new()),
             None => {
-                let header =
-                    [&block::preamble(&[1; 32])[..], &block::framing(32), &self.digest.0, &TAG];
+                let header = [
+                    &block::preamble(&block::salt_of(self.volume, [1; 32]))[..],
+                    &block::framing(32),
+                    &self.digest.0,
+                    &TAG,
+                ];
                 (FileName { counter: self.counter, kind: FileKind::Log }, 0, header.concat())
             }
         };

@@ -35,7 +35,7 @@ impl Cipher {
     /// That of a new file, and the file's header.
     pub fn create(keys: &Keys, file: FileName, digest: Digest) -> (Self, Vec<u8>) {
         let salt = keys.salts.derive("tallyguard volume file salt", file.to_string().as_bytes());
-        let mut header = block::preamble(salt.expose());
+        let mut header = block::preamble(&block::salt_of(keys.volume, *salt.expose()));
         let mut cipher = Self::new(keys, file, &header);
         header.extend(cipher.seal(&digest.0, Block::with_capacity(0)));
         (cipher, header)
