@@ -89,7 +89,7 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z91](Z91-inventories-use-up-the-room-for-deletions.md) | Inventories use up the room for deletions sooner. | open | |
 | [Z190](Z190-quick-spares-take-the-votes-of-a-sound-majority.md) | Quick spares take the votes of a sound majority. | fixed | two_quick_voters_and_a_spare_take_no_vote_from_the_majority |
 | [Z191](Z191-a-slow-voter-gets-no-permit-to-stop.md) | A slow voter gets no permit to stop. | open | |
-| [Z192](Z192-the-benchmark-passes-without-mending.md) | The benchmark can pass though copies do not mend, or standbys depose live owners. | partly fixed | |
+| [Z192](Z192-the-benchmark-passes-without-mending.md) | The benchmark can pass though copies do not mend, or standbys depose live owners. | fixed | `a_copy_that_is_never_mended_fails_the_run_with_no_bound` |
 | [Z200](Z200-a-refused-boot-fences-a-large-volumes-owner.md) | A refused boot fences a large volume's owner. | fixed | `a_boot_that_has_found_a_segment_gone_fences_nobody_unless_a_merge_has_replaced_it` |
 | [Z66](Z66-a-copy-at-a-running-nodes-path.md) | A copy at a running node's data path is an old disk. | fixed | `a_recovery_does_not_take_the_copy_that_a_running_node_was_given_for_its_log` |
 | [Z67](Z67-a-copy-of-a-log-of-0.6-resumes.md) | A copy of a log of 0.6 resumes. | documented limit | `limit_a_copy_of_a_log_of_0_6_resumes_and_a_recovery_from_the_original_loses_writes` |
@@ -114,7 +114,7 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z167](Z167-large-sql-on-a-full-disk.md) | On a full disk, a large `DELETE` is never taken, and a sort stays in memory. | open | |
 | [Z168](Z168-calls-time-out-on-a-nearly-full-disk.md) | Calls time out on a nearly full disk. | open | |
 | [Z140](Z140-spares-undid-a-freeze.md) | Spares undid a freeze, so a volume booted old or empty, and the frozen copies were deleted. | fixed | `spares_do_not_vouch_for_a_head_that_the_homes_know_to_be_behind` |
-| [Z141](Z141-damaged-segments-were-counted.md) | `volume copies` counted segments that were damaged while their store was stopped. | fixed, but for silent rot | `a_restart_doubts_exactly_the_segments_that_have_changed_since_they_were_hashed` |
+| [Z141](Z141-damaged-segments-were-counted.md) | `volume copies` counted segments that were damaged while their store was stopped. | fixed | `a_restart_doubts_exactly_the_segments_that_have_changed_since_they_were_hashed` |
 | [Z142](Z142-a-retired-volumes-standby-never-ended.md) | A retired volume's standby never ended. | fixed | `a_standby_ends_once_its_volume_is_retired` |
 | [Z143](Z143-a-small-space-filled-for-good.md) | A volume with copies and a small space filled, and then could not delete. | fixed | `a_volume_with_the_least_space_serves_on_when_full_and_can_be_emptied` |
 | [Z144](Z144-stores-asked-a-cell-that-was-gone.md) | A stopped volume's stores asked a cell that was gone, and never mended. | fixed for `cell give-up` | `a_cell_is_not_given_up_while_the_stores_of_a_stopped_volume_need_it` |

@@ -1,6 +1,7 @@
 # The benchmark can pass though copies do not mend, or standbys depose live owners
 
-Status: partly fixed. `three-copies.toml` and `bad-disks.toml` now expect no fenced instance.
+Status: fixed. An unmended volume fails the run, a fault takes other hosts in place of those that it passes over, and `passed_over` counts any shortfall.
+`three-copies.toml` and `bad-disks.toml` expect no fenced instance.
 Found by: a second reading of the benchmark's copies
 
 **How it would show.** A run with copies exits 0 in each of these cases:

@@ -6,6 +6,7 @@ use crate::workload::{Fault, FaultKind, Fleet, HostLoss, Pick, SlowDisk, StoreTa
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 use tallyguard_protocol::group::{COPIES, MAX_MACHINES_IN_A_ZONE};
@@ -28,6 +29,15 @@ pub struct PlannedFault {
     pub fault: Fault,
     pub programs: Vec<usize>,
     pub hosts: Vec<usize>,
+    /// In order, the hosts that it takes in place of any whose group has yet to mend.
+    pub substitutes: Vec<usize>,
+}
+
+impl PlannedFault {
+    /// How many more hosts the workload names than were free.
+    pub fn lacks_hosts(&self) -> usize {
+        self.fault.kind.hosts().map_or(0, |named| named - self.hosts.len())
+    }
 }
 
 impl Workload {
@@ -179,7 +189,8 @@ impl Chooser<'_> {
                 }
                 kind => self.take_hosts(index, kind, &mut groups_free_at, from..to),
             };
-            PlannedFault { fault, programs, hosts }
+            let substitutes = self.substitutes(index, fault.kind, &groups_free_at, from);
+            PlannedFault { fault, programs, hosts, substitutes }
         };
         faults.into_iter().enumerate().map(plan).collect()
     }
@@ -204,6 +215,24 @@ impl Chooser<'_> {
             is_free && !hold(vec![group_of(host)], free_at, during.end).is_empty()
         };
         order.into_iter().filter(is_taken).take(count).collect()
+    }
+
+    fn substitutes(
+        &self,
+        index: usize,
+        kind: FaultKind,
+        free_at: &[Duration],
+        at: Duration,
+    ) -> Vec<usize> {
+        if !kind.needs_copies() {
+            return Vec::new();
+        }
+        let Wanted { order, count } = self.hosts(index, kind);
+        let (group_of, mut seen) = (|host| self.workload.group_of(host), BTreeSet::new());
+        let is_free = |&host: &usize| free_at[group_of(host)] <= at && seen.insert(group_of(host));
+        // Each one's disk must be copied beforehand.
+        let most = if kind.needs_an_old_disk() { count } else { usize::MAX };
+        order.into_iter().filter(is_free).take(most).collect()
     }
 
     fn programs(&self, index: usize, kind: FaultKind) -> Wanted {
@@ -283,7 +312,6 @@ fn hold(victims: Vec<usize>, free_at: &mut [Duration], until: Duration) -> Vec<u
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::collections::BTreeSet;
 
     fn plan(text: &str) -> Plan {
         Plan::new(Workload::parse(text, 1.0).unwrap())

@@ -1,7 +1,7 @@
 //! The figures of a run, and whether it passed.
 
 use crate::breakdown;
-use crate::results::{HostDisk, Results, Tally};
+use crate::results::{HostDisk, PassedOver, Results, Tally};
 use crate::stalls::{self, Explained, StallTotal, Suspect};
 use crate::waits::Waits;
 use serde::Serialize;
@@ -22,6 +22,7 @@ pub struct Report {
     pub unharmed: Calls,
     pub takeovers: Takeovers,
     pub copies: Mending,
+    pub passed_over: PassedOver,
     pub mesh: Mesh,
     pub hedges: Hedges,
     pub slow_disks: SlowDisks,
@@ -183,6 +184,7 @@ impl Report {
                 mend_s: rounded(fleet.slowest_mending.as_secs_f64()),
                 unmended: fleet.unmended,
             },
+            passed_over: fleet.passed_over,
             mesh: Mesh {
                 cpu_us_per_write: per_write(mesh.cpu),
                 max_rss_mib: rounded(mesh.max_rss_mib),
@@ -224,9 +226,11 @@ impl Report {
             Some(format!("{field} is {figure}, and at most {bound} was expected"))
         });
         let crashes = Some(self.mesh.crashes).filter(|count| *count > 0);
+        let unmended = Some(self.copies.unmended).filter(|count| *count > 0);
         (violations.map(|found| format!("broken promise: {found}")))
             .chain(unbootable.map(|found| format!("unbootable: {found}")))
             .chain(crashes.map(|count| format!("nodes or relays crashed by themselves: {count}")))
+            .chain(unmended.map(|count| format!("volumes that were left short of copies: {count}")))
             .chain(missed)
             .collect()
     }
@@ -280,6 +284,11 @@ impl fmt::Display for Report {
             let Mending { mend_s, unmended } = self.copies;
             writeln!(f, "copies  mended within {mend_s} s, but for {unmended} volumes")?;
         }
+        let PassedOver { hosts, programs } = self.passed_over;
+        if hosts + programs > 0 {
+            write!(f, "faults  took {hosts} hosts and {programs} programs' copies too few, ")?;
+            writeln!(f, "since another zone's copies were harmed already")?;
+        }
         let Mesh { cpu_us_per_write, max_rss_mib, elections, rejoin_s, crashes, volumes } =
             self.mesh;
         write!(f, "mesh    {cpu_us_per_write:.1} CPU-µs a write, ")?;
@@ -322,5 +331,12 @@ mod tests {
         assert!(Report::new(&results).failures.is_empty());
         results.mesh.crashes = 1;
         assert_eq!(Report::new(&results).failures, ["nodes or relays crashed by themselves: 1"]);
+    }
+
+    #[test]
+    fn a_copy_that_is_never_mended_fails_the_run_with_no_bound() {
+        let mut results = Results::default();
+        results.fleet.unmended = 2;
+        assert_eq!(Report::new(&results).failures, ["volumes that were left short of copies: 2"]);
     }
 }

@@ -112,6 +112,16 @@ pub struct FleetResults {
     pub slowest_mending: Duration,
     #[serde(default)]
     pub unmended: u64,
+    #[serde(default)]
+    pub passed_over: PassedOver,
+}
+
+/// With copies, how many victims the faults went without, so as to harm each volume in only one zone.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct PassedOver {
+    pub hosts: usize,
+    /// Their copies were not forged, though the rest of the fault took them.
+    pub programs: usize,
 }
 
 /// What `host-slow-disk` faults held up.
@@ -311,6 +321,8 @@ impl FleetResults {
         self.takeovers.merge(&other.takeovers);
         self.slowest_mending = self.slowest_mending.max(other.slowest_mending);
         self.unmended += other.unmended;
+        self.passed_over.hosts += other.passed_over.hosts;
+        self.passed_over.programs += other.passed_over.programs;
         self.late.merge(&other.late);
         self.violations.merge(other.violations);
         self.unbootable.merge(other.unbootable);

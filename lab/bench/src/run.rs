@@ -7,7 +7,7 @@ use crate::fleet::{Clock, Disks, STACK, Setup, Signals, enrol_hosts};
 use crate::machine::{Canaries, Cores, cores_of_disk};
 use crate::mesh::OwnMesh;
 use crate::options::{Options, Running};
-use crate::plan::Plan;
+use crate::plan::{Plan, PlannedFault};
 use crate::results::{FaultSpan, FleetResults, HostDisk, MeshResults, Results};
 use crate::site::{self, Site};
 use crate::workload::Workload;
@@ -88,7 +88,10 @@ fn prepare_and_play(plan: &Plan, options: &Options) -> Result<Results> {
     } else {
         vec![fleet_cores.clone(); threads]
     };
-    let (fleet, mesh) = play(&conductor, &hands, &places, options.host_disk)?;
+    let (mut fleet, mesh) = play(&conductor, &hands, &places, options.host_disk)?;
+    if workload.has_copies() && setup.part.index == 0 {
+        fleet.passed_over.hosts += plan.faults.iter().map(PlannedFault::lacks_hosts).sum::<usize>();
+    }
     Ok(Results { baseline: baseline.waits, fleet, mesh, ..describe(&setup, options.host_disk) })
 }
 

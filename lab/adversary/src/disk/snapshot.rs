@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
+use tallyguard_layout::FileName;
 
 /// Every sealed record is longer than this, so damage this near its start stays inside it.
 const STRETCH: usize = 24;
@@ -42,6 +43,22 @@ impl Snapshot {
         fs::create_dir_all(dir)?;
         file_names(dir)?.into_iter().try_for_each(|name| fs::remove_file(dir.join(name)))?;
         self.0.iter().try_for_each(|(name, bytes)| fs::write(dir.join(name), &**bytes))
+    }
+
+    /// The logs, checkpoints and segments in a store's folder for one volume, which need not exist.
+    pub fn of_copy(folder: &Path) -> io::Result<Self> {
+        let mut copy = if folder.exists() { Self::of_dir(folder)? } else { Self::default() };
+        copy.0.retain(|name, _| FileName::parse(name).is_some());
+        Ok(copy)
+    }
+
+    /// Puts these files in place of those, whether or not the store runs. The store's own files stay.
+    pub fn replace_copy(&self, folder: &Path) -> io::Result<()> {
+        fs::create_dir_all(folder)?;
+        let dir = tallyguard_enclave::Dir::at(folder)?;
+        let mut names = dir.list()?.into_iter().filter(|name| FileName::parse(name).is_some());
+        names.try_for_each(|name| dir.remove_if_present(&name))?;
+        self.0.iter().try_for_each(|(name, bytes)| fs::write(folder.join(name), &**bytes))
     }
 
     /// Like [`Self::restore`], for a directory that nothing has open. It stands for a disk of its own,

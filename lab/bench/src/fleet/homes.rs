@@ -130,6 +130,17 @@ impl Program {
         self.staff_homes(cx);
     }
 
+    /// Starts the clock of mending, if the volume has a copy on `host`.
+    pub fn note_damage(&mut self, host: usize, cx: &Context) {
+        if let Some(homes) = &mut self.homes
+            && homes.damaged_at.is_none()
+            && homes.has_a_copy_on(host, cx)
+        {
+            homes.damaged_at = Some(cx.now);
+            cx.setup.signals.harm.note_damaged(cx.setup, self.number);
+        }
+    }
+
     pub fn note_ack(&mut self, cx: &mut Context) {
         if let Some(since) = self.homes.as_mut().and_then(|it| it.orphaned_at.take()) {
             cx.score.results.takeovers.record(cx.now - since);
@@ -142,7 +153,7 @@ impl Program {
             (LinkEvent::Send(_, ToStore::Ask { head }), _) => homes.head = Some(*head),
             (LinkEvent::Send(_, ToStore::Beat { acked }), Life::Open(_)) => {
                 homes.head = acked.or(homes.head);
-                homes.audit(self.slot, cx);
+                homes.audit(self.slot, self.number, cx);
             }
             _ => {}
         }
@@ -176,7 +187,7 @@ impl Program {
 }
 
 impl Homes {
-    pub fn has_a_copy_on(&self, host: usize, cx: &Context) -> bool {
+    fn has_a_copy_on(&self, host: usize, cx: &Context) -> bool {
         let holds = |it: &CopiedVolume| {
             let machine = cx.network.hosts[host].machine.key.public();
             it.group().zone_of(machine).is_some()
@@ -186,7 +197,7 @@ impl Homes {
     }
 
     /// Hashes the copies of running stores, while the volume has too few. A modelled one must also believe in its copy.
-    fn audit(&mut self, slot: usize, cx: &mut Context) {
+    fn audit(&mut self, slot: usize, number: usize, cx: &mut Context) {
         let (Some(_), Some(volume), Some(head)) = (self.damaged_at, &self.volume, self.head) else {
             return;
         };
@@ -200,7 +211,7 @@ impl Homes {
             let mailbox = cx.mailbox.clone();
             return real.audit(hosts, (volume.id(), head), move |is_whole| {
                 let sequel = move |program: &mut Program, cx: &mut Context| {
-                    program.homes.iter_mut().for_each(|it| it.take_verdict(is_whole, cx));
+                    program.homes.iter_mut().for_each(|it| it.take_verdict(is_whole, number, cx));
                 };
                 mailbox.post(Address { slot, instance: 0 }, Event::Sequel(Box::new(sequel)));
             });
@@ -213,12 +224,13 @@ impl Homes {
         let is_whole = |&&host: &&usize| fleet.shelf(host).verify(volume.id(), head).is_ok();
         let has_three =
             believers.len() >= COPIES && believers.iter().filter(is_whole).count() >= COPIES;
-        self.take_verdict(has_three, cx);
+        self.take_verdict(has_three, number, cx);
     }
 
-    fn take_verdict(&mut self, has_three: bool, cx: &mut Context) {
+    fn take_verdict(&mut self, has_three: bool, program: usize, cx: &mut Context) {
         self.is_being_audited = false;
         if let Some(since) = self.damaged_at.take_if(|_| has_three) {
+            cx.setup.signals.harm.note_mended(cx.setup, program);
             cx.score.results.slowest_mending = cx.score.results.slowest_mending.max(cx.now - since);
         }
     }

@@ -3,75 +3,67 @@
 use super::shard::Shard;
 use super::store_disks::KeptDisk;
 use super::timers::Alarm;
-use crate::workload::{FaultKind, HostLoss, ReturningDisk, StoreDamage, StoreTamper};
+use crate::workload::{FaultKind, ReturningDisk, StoreDamage, StoreTamper};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// How far back an old disk is, unless the run is younger.
 const OLD: Duration = Duration::from_secs(10);
 
-/// One step of a fault, on one host.
+/// One step of a fault, which is known by its place in the plan. Hosts are numbered as in the shard.
 pub enum HostStep {
-    /// Copies the disk, for the step that it holds.
-    Keep(Duration, FaultKind),
-    Strike(FaultKind, KeptDisk),
+    /// Copies the disks that the fault may put back.
+    Keep {
+        fault: usize,
+    },
+    Strike {
+        fault: usize,
+        kept: BTreeMap<usize, KeptDisk>,
+    },
     /// With the disk that it had, or else with this one.
-    Return(Option<KeptDisk>),
+    Return {
+        host: usize,
+        disk: Option<KeptDisk>,
+    },
 }
 
 impl Shard<'_> {
-    /// `zero` is the start of the measured time.
-    pub fn plan_host_faults(&mut self, zero: Duration) {
-        for planned in self.cx.setup.plan.faults.iter().filter(|it| it.fault.kind.needs_copies()) {
-            let (kind, at) = (planned.fault.kind, zero + planned.fault.at_s.0);
-            let hosts = self.cx.network.hosts.iter().enumerate();
-            for (host, _) in hosts.filter(|(_, it)| planned.hosts.contains(&it.number)) {
-                let step = Alarm::Host(host, HostStep::Keep(at, kind));
-                self.cx.timers.set(at.saturating_sub(OLD), step);
-                let is_lost = matches!(kind, FaultKind::HostLoss(_));
-                let harmed = self.programs.iter_mut().filter(|it| is_lost && it.host == host);
-                harmed.for_each(|program| program.is_unharmed = false);
+    pub fn plan_host_faults(&mut self) {
+        let faults = self.cx.setup.plan.faults.iter().enumerate();
+        for (fault, planned) in faults.filter(|it| it.1.fault.kind.needs_copies()) {
+            let at = self.cx.score.measured.start + planned.fault.at_s.0;
+            self.cx.timers.set(at.saturating_sub(OLD), Alarm::Host(HostStep::Keep { fault }));
+            if let FaultKind::HostLoss(_) = planned.fault.kind {
+                self.own(&planned.hosts).into_iter().for_each(|host| self.count_as_harmed(host));
             }
         }
     }
 
-    pub fn take_host_step(&mut self, host: usize, step: HostStep) {
+    pub fn take_host_step(&mut self, step: HostStep) {
+        let setup = self.cx.setup;
         match step {
-            HostStep::Keep(at, kind) => {
-                let kept = match kind {
-                    FaultKind::HostLoss(HostLoss { disk: ReturningDisk::Old, .. })
-                    | FaultKind::StoreTamper(StoreTamper { how: StoreDamage::Old, .. }) => {
-                        self.cx.stores.keep_disk(host)
+            HostStep::Keep { fault } => {
+                let planned = &setup.plan.faults[fault];
+                let mut kept = BTreeMap::new();
+                if planned.fault.kind.needs_an_old_disk() {
+                    for host in self.own(&[&planned.hosts[..], &planned.substitutes].concat()) {
+                        kept.insert(host, self.cx.stores.keep_disk(host));
                     }
-                    _ => KeptDisk::Empty,
-                };
-                self.cx.timers.set(at, Alarm::Host(host, HostStep::Strike(kind, kept)));
+                }
+                let at = self.cx.score.measured.start + planned.fault.at_s.0;
+                self.cx.timers.set(at, Alarm::Host(HostStep::Strike { fault, kept }));
             }
-            HostStep::Strike(kind, _) if kind.lost_zone().is_none() && self.is_mending(host) => {
-                let number = self.cx.network.hosts[host].number;
-                tracing::warn!(
-                    "{} passes over host {number}, whose group has yet to mend",
-                    kind.name()
-                );
-            }
-            HostStep::Strike(FaultKind::HostLoss(loss), kept) => {
-                self.note_damage(host);
-                self.programs.iter_mut().for_each(|it| it.lose_host(host, &mut self.cx));
-                self.cut_off(host, true);
-                self.cx.kill_store(host);
-                let step = HostStep::Return((loss.disk != ReturningDisk::Kept).then_some(kept));
-                self.cx.timers.set(self.cx.now + loss.for_s.0, Alarm::Host(host, step));
-            }
-            HostStep::Strike(FaultKind::StoreTamper(StoreTamper { how, .. }), kept) => {
-                self.note_damage(host);
-                match how {
-                    StoreDamage::Flip => self.flip_a_byte_of_each_copy(host),
-                    _ => self.cx.stores.restore_disk(host, kept),
+            HostStep::Strike { fault, mut kept } => {
+                let (victims, too_few) = setup.signals.harm.victims(setup, fault);
+                self.cx.score.results.passed_over.hosts += too_few;
+                for host in self.own(&victims) {
+                    let kept = kept.remove(&host).unwrap_or_default();
+                    self.strike(host, setup.plan.faults[fault].fault.kind, kept);
                 }
             }
-            HostStep::Strike(..) => unreachable!("no other fault is planned here"),
             // Of faults that overlap, the first to end brings the host back.
-            HostStep::Return(_) if !self.cx.stores.is_lost(host) => {}
-            HostStep::Return(disk) => {
+            HostStep::Return { host, .. } if !self.cx.stores.is_lost(host) => {}
+            HostStep::Return { host, disk } => {
                 disk.into_iter().for_each(|disk| self.cx.stores.restore_disk(host, disk));
                 self.cut_off(host, false);
                 self.cx.start_store(host);
@@ -80,22 +72,39 @@ impl Shard<'_> {
         }
     }
 
+    fn strike(&mut self, host: usize, kind: FaultKind, kept: KeptDisk) {
+        self.programs.iter_mut().for_each(|it| it.note_damage(host, &self.cx));
+        match kind {
+            FaultKind::HostLoss(loss) => {
+                self.count_as_harmed(host);
+                self.programs.iter_mut().for_each(|it| it.lose_host(host, &mut self.cx));
+                self.cut_off(host, true);
+                self.cx.kill_store(host);
+                let disk = (loss.disk != ReturningDisk::Kept).then_some(kept);
+                let step = Alarm::Host(HostStep::Return { host, disk });
+                self.cx.timers.set(self.cx.now + loss.for_s.0, step);
+            }
+            FaultKind::StoreTamper(StoreTamper { how: StoreDamage::Flip, .. }) => {
+                self.flip_a_byte_of_each_copy(host)
+            }
+            FaultKind::StoreTamper(_) => self.cx.stores.restore_disk(host, kept),
+            _ => unreachable!("no other fault is planned here"),
+        }
+    }
+
+    /// Those of the fleet's hosts that are this shard's, by their numbers in it.
+    fn own(&self, numbers: &[usize]) -> Vec<usize> {
+        let hosts = self.cx.network.hosts.iter().enumerate();
+        hosts.filter(|(_, it)| numbers.contains(&it.number)).map(|it| it.0).collect()
+    }
+
+    fn count_as_harmed(&mut self, host: usize) {
+        let harmed = self.programs.iter_mut().filter(|it| it.host == host);
+        harmed.for_each(|program| program.is_unharmed = false);
+    }
+
     fn group_of(&self, host: usize) -> usize {
         self.cx.setup.plan.workload.group_of(self.cx.network.hosts[host].number)
-    }
-
-    fn is_mending(&self, host: usize) -> bool {
-        let mut of_group =
-            self.programs.iter().filter(|it| self.group_of(it.host) == self.group_of(host));
-        of_group.any(|it| it.homes.as_ref().is_some_and(|homes| homes.damaged_at.is_some()))
-    }
-
-    fn note_damage(&mut self, host: usize) {
-        for homes in self.programs.iter_mut().flat_map(|it| &mut it.homes) {
-            if homes.has_a_copy_on(host, &self.cx) {
-                homes.damaged_at.get_or_insert(self.cx.now);
-            }
-        }
     }
 
     fn cut_off(&mut self, host: usize, is_cut: bool) {

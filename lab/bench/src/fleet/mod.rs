@@ -9,6 +9,8 @@ mod boots;
 mod calls;
 mod clock;
 mod disks;
+mod forged_disks;
+mod harm;
 mod homes;
 mod host_faults;
 mod network;
@@ -87,6 +89,7 @@ pub struct Signals {
     /// Real envelopes of the hosts that will flood, for them to replay.
     pub recorded: Mutex<Vec<Captured>>,
     pub recovery_applied: Mutex<Option<Duration>>,
+    pub harm: harm::GroupsHarm,
 }
 
 impl Signals {

@@ -1,7 +1,7 @@
 //! What happens to a program, step by step: its first and last boot, and each fault between.
 
 use super::boots::Reason;
-use super::disks::Disk;
+use super::forged_disks::{Forgery, TrueDisk};
 use super::port::Event;
 use super::program::{Program, Restraint};
 use super::shard::Context;
@@ -9,12 +9,11 @@ use super::timers::Alarm;
 use crate::plan::PlannedFault;
 use crate::witness::Key;
 use crate::workload::{FaultKind, Tamper};
-use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
+use rand::Rng;
 use std::io;
 use std::ops::Range;
 use std::time::Duration;
-use tallyguard_adversary::disk::{Damage, Snapshot};
+use tallyguard_adversary::disk::Damage;
 use tallyguard_sdk::TICK;
 
 /// The prefill keeps about this much in flight for each program.
@@ -43,6 +42,8 @@ pub enum Step {
     Boot(Reason),
     /// Boots that many instances on forged disks.
     Forge(Forgery, usize),
+    /// Forges the copy in the store of the program's own host.
+    ForgeCopy(Forgery),
     Clone(usize),
     Restrain(Restraint),
     /// Waits until the owner has tried to send.
@@ -53,21 +54,14 @@ pub enum Step {
     Release,
 }
 
-#[derive(Clone)]
-pub enum Forgery {
-    Old,
-    Empty,
-    Damaged(Damage),
-    Foreign(Disk),
-}
-
 /// The steps for the `nth` victim of a fault. `zero` is the start of the measured time, and
 /// `foreign` is another volume's disk.
 pub fn of_fault(
     planned: &PlannedFault,
     nth: usize,
     zero: Duration,
-    foreign: Option<Disk>,
+    foreign: Option<TrueDisk>,
+    has_copies: bool,
 ) -> Vec<Step> {
     use Step::*;
     let during = planned.fault.during();
@@ -77,7 +71,12 @@ pub fn of_fault(
     // Afterwards the kept snapshot is a real state, which lacks an acked write.
     let outgrow = || vec![Write(0..1), Acked(0..1), Keep, Write(0..1), Acked(0..1)];
     let forge = |forgery| {
-        [vec![Hold(true)], outgrow(), vec![Crash, Forge(forgery, 1), Booted], come_back(end, None)]
+        // The other zones have the latest state, so with copies the program must boot on that.
+        let launch = match has_copies {
+            true => vec![ForgeCopy(forgery), Boot(Reason::Return { outage_end: None })],
+            false => vec![Forge(forgery, 1)],
+        };
+        [vec![Hold(true)], outgrow(), vec![Crash], launch, vec![Booted], come_back(end, None)]
             .concat()
     };
     let gag = || vec![Hold(true), Restrain(Restraint::Gagged), Write(0..1), Sent];
@@ -100,6 +99,10 @@ pub fn of_fault(
             Tamper::Splice => Forgery::Damaged(Damage::Splice),
             Tamper::Swap => foreign.map_or(Forgery::Empty, Forgery::Foreign),
         }),
+        FaultKind::ProgramClone { clones, stale: true, .. } if has_copies => {
+            let race = vec![ForgeCopy(Forgery::Old), Clone(clones), Claimed, Release, Hold(false)];
+            [outgrow(), gag(), race].concat()
+        }
         FaultKind::ProgramClone { clones, stale: true, .. } => {
             [outgrow(), vec![Forge(Forgery::Old, clones)]].concat()
         }
@@ -180,12 +183,12 @@ impl Program {
             (Step::Acked(_), _) => cx.last_progress = cx.now,
             (Step::Prefill(from), Some(_)) => self.prefill(from, cx),
             (Step::Keep, _) => {
-                let disk = self.disk.clone();
+                let read = self.true_disk().reader(cx);
                 let keep = |program: &mut Self, snapshot, cx: &mut Context| match snapshot {
                     Ok(snapshot) => program.kept = snapshot,
                     Err(error) => cx.fail(error),
                 };
-                self.aside(cx, move || disk.snapshot(), keep);
+                self.aside(cx, read, keep);
             }
             (Step::Linger, _) => {
                 self.insert([Step::Until(cx.now + MID_WRITE.mul_f64(cx.rng.random()))])
@@ -201,6 +204,9 @@ impl Program {
             (Step::Forge(forgery, count), _) if self.trouble.is_none() => {
                 let forger = self.forger(forgery, cx);
                 self.launch_copies(Reason::Forgery, forger, count, cx)?;
+            }
+            (Step::ForgeCopy(forgery), _) if self.trouble.is_none() => {
+                self.forge_copy(forgery, cx)?
             }
             (Step::Clone(count), _) => {
                 let disk = self.disk.clone();
@@ -230,22 +236,6 @@ impl Program {
                 Step::Acked(keys.clone()),
                 Step::Prefill(keys.end),
             ]);
-        }
-    }
-
-    /// The work that makes a forged disk.
-    fn forger(
-        &mut self,
-        forgery: Forgery,
-        cx: &mut Context,
-    ) -> impl FnOnce() -> io::Result<Snapshot> + use<> {
-        let (old, own) = (std::mem::take(&mut self.kept), self.disk.clone());
-        let mut rng = SmallRng::from_rng(&mut cx.rng);
-        move || match forgery {
-            Forgery::Old => Ok(old),
-            Forgery::Empty => Ok(Snapshot::default()),
-            Forgery::Damaged(damage) => Ok(own.snapshot()?.damaged(damage, &old, &mut rng)),
-            Forgery::Foreign(disk) => disk.snapshot(),
         }
     }
 

@@ -203,7 +203,7 @@ impl<'a> Shard<'a> {
                 }
                 Alarm::Script(slot) => self.cx.chores.push_back(Chore::Script(slot)),
                 Alarm::Homes(slot) => self.programs[slot].staff_homes(&mut self.cx),
-                Alarm::Host(host, step) => self.take_host_step(host, step),
+                Alarm::Host(step) => self.take_host_step(step),
             }
         }
         self.deliver_mail()?;

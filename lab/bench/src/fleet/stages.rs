@@ -74,12 +74,12 @@ impl Shard<'_> {
             for (nth, number) in planned.programs.iter().enumerate() {
                 let Some(&slot) = self.slots.get(number) else { continue };
                 let neighbour = &self.programs[(slot + 1) % self.programs.len()];
-                let foreign = (neighbour.slot != slot).then(|| neighbour.disk.clone());
-                self.programs[slot]
-                    .add_steps(script::of_fault(planned, nth, zero, foreign), &mut self.cx);
+                let foreign = (neighbour.slot != slot).then(|| neighbour.true_disk());
+                let steps = script::of_fault(planned, nth, zero, foreign, workload.has_copies());
+                self.programs[slot].add_steps(steps, &mut self.cx);
             }
         }
-        self.plan_host_faults(zero);
+        self.plan_host_faults();
         self.cx.announce_slow_spells(zero)?;
         let over = end.max(zero + setup.plan.last_fault_ends());
         self.work_until(|shard| shard.cx.now + LOOK_UP >= zero)?;

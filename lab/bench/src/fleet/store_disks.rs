@@ -3,8 +3,12 @@
 use super::stores::Stores;
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
+use tallyguard_adversary::disk::Snapshot;
+use tallyguard_layout::FileName;
 use tallyguard_protocol::ids::VolumeId;
 use tallyguard_store_core::MemoryShelf;
 
@@ -42,6 +46,25 @@ impl Stores {
         if let Some(&file) = shelf.files(volume).choose(rng) {
             shelf.flip(volume, file, rng.random());
         }
+    }
+
+    pub fn read_copy(&self, host: usize, volume: VolumeId) -> io::Result<Snapshot> {
+        if let Some(real) = &self.real {
+            return Snapshot::of_copy(&real.folder_of(host, volume));
+        }
+        let files = self.fleet.shelf(host).read_files(volume).into_iter();
+        Ok(Snapshot(files.map(|(file, bytes)| (file.to_string(), Arc::new(bytes))).collect()))
+    }
+
+    pub fn replace_copy(&self, host: usize, volume: VolumeId, files: Snapshot) -> io::Result<()> {
+        if let Some(real) = &self.real {
+            return files.replace_copy(&real.folder_of(host, volume));
+        }
+        let named = |(name, bytes): (String, _)| {
+            Some((FileName::parse(&name)?, Arc::unwrap_or_clone(bytes)))
+        };
+        self.fleet.shelf(host).replace_files(volume, files.0.into_iter().filter_map(named));
+        Ok(())
     }
 
     pub fn has_files(&self, host: usize, volume: VolumeId) -> bool {

@@ -12,7 +12,7 @@ pub enum Alarm {
     Script(usize),
     /// The program in this slot may lack a standby.
     Homes(usize),
-    Host(usize, HostStep),
+    Host(HostStep),
 }
 
 #[derive(Default)]

@@ -1,7 +1,9 @@
 //! The `[[fault]]` tables of a workload.
 
 use super::link_fault::LinkFault;
-use super::{HostLoss, Millis, Pick, Seconds, Share, SlowDisk, StoreTamper};
+use super::{
+    HostLoss, Millis, Pick, ReturningDisk, Seconds, Share, SlowDisk, StoreDamage, StoreTamper,
+};
 use serde::Deserialize;
 use std::ops::Range;
 use std::time::Duration;
@@ -264,14 +266,26 @@ impl FaultKind {
         matches!(self, Self::HostLoss(_) | Self::StoreTamper(_))
     }
 
-    /// Whether it boots a program on a forged directory, which one with copies does not have.
-    pub fn forges_a_disk(&self) -> bool {
+    /// Whether it puts its hosts' stores back.
+    pub fn needs_an_old_disk(&self) -> bool {
         matches!(
             self,
-            Self::ProgramRollback { .. }
-                | Self::ProgramTamper { .. }
-                | Self::ProgramClone { stale: true, .. }
+            Self::HostLoss(HostLoss { disk: ReturningDisk::Old, .. })
+                | Self::StoreTamper(StoreTamper { how: StoreDamage::Old, .. })
         )
+    }
+
+    /// Its `hosts`.
+    pub fn hosts(&self) -> Option<usize> {
+        match *self {
+            Self::HostNetwork { hosts, .. }
+            | Self::HostFlood { hosts, .. }
+            | Self::StoreTamper(StoreTamper { hosts, .. }) => Some(hosts),
+            Self::HostSlowDisk(SlowDisk { hosts, .. }) | Self::HostLoss(HostLoss { hosts, .. }) => {
+                hosts
+            }
+            _ => None,
+        }
     }
 
     /// The disk that its nodes restart on, if it ends them.

@@ -135,12 +135,8 @@ fn fault(place: Place, fault: &Fault, workload: &Workload) -> Checked {
     }
     let flaps_slowly = fault.kind.flap().is_none_or(|flap| flap >= SHORTEST_FLAP);
     place.require("flap_s", flaps_slowly, "must be at least 0.001")?;
-    match workload.has_copies() {
-        true => {
-            place.require("kind", !fault.kind.forges_a_disk(), "needs one copy; use `store-tamper`")
-        }
-        false => place.require("kind", !fault.kind.needs_copies(), "needs `copies = 3`"),
-    }?;
+    let has_its_copies = workload.has_copies() || !fault.kind.needs_copies();
+    place.require("kind", has_its_copies, "needs `copies = 3`")?;
     let programs = |count| place.within("programs", count, 0..=fleet.programs);
     match fault.kind {
         FaultKind::LinkFault(link) => link_fault(place, link, nodes),

@@ -52,11 +52,30 @@ fn crashed_and_paused_programs_are_replaced() {
 }
 
 #[test]
+fn a_program_whose_host_forges_its_copy_boots_on_the_latest_state() {
+    let report = play(&[
+        r#"at_s = 0.2, kind = "program-rollback", programs = 5, for_s = 0.1"#,
+        r#"at_s = 0.2, kind = "program-tamper", programs = 5, for_s = 0.1, how = "erase""#,
+        r#"at_s = 0.2, kind = "program-tamper", programs = 5, for_s = 0.1, how = "truncate""#,
+        r#"at_s = 0.2, kind = "program-clone", programs = 5, clones = 2, stale = true"#,
+    ]);
+    assert_eq!(report.get("boots.failed") + report.get("passed_over.programs"), 0.0);
+    assert!(report.get("boots.ok") >= 20.0 && report.get("copies.mend_s") > 0.0);
+}
+
+#[test]
+fn a_fault_that_finds_no_mended_group_says_so() {
+    let report = play(&[
+        r#"at_s = 0.2, kind = "host-loss", hosts = 1, for_s = 1"#,
+        r#"at_s = 0.5, kind = "store-tamper", hosts = 2, how = "erase""#,
+    ]);
+    assert_eq!(report.get("passed_over.hosts"), 2.0);
+}
+
+#[test]
 fn what_needs_another_number_of_copies_is_refused() {
     let loss = with_faults(&[r#"at_s = 1, kind = "host-loss", hosts = 1, for_s = 1"#]);
     run(&mut Bench::new(&loss).command(&[])).fails(2, "needs `copies = 3`");
-    let rollback = r#"at_s = 1, kind = "program-rollback", programs = 1, for_s = 1"#;
-    run(&mut with_copies(&[rollback]).command(&[])).fails(2, "needs one copy");
     run(&mut with_copies(&[]).command(&["--host-disk", "none"])).fails(2, "the hosts need disks");
 }
 

@@ -159,6 +159,10 @@ impl RealStores {
         self.janitor.ask(move || files::flip_a_byte(&dir, volume, random));
     }
 
+    pub fn folder_of(&self, store: usize, volume: VolumeId) -> PathBuf {
+        self.stores[store].dir().join(volume.to_string())
+    }
+
     pub fn has_files(&self, store: usize, volume: VolumeId) -> bool {
         !files::of_volume(&self.stores[store].dir(), volume).is_empty()
     }
