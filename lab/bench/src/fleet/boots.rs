@@ -23,8 +23,8 @@ pub enum Reason {
     First,
     /// On the true disk, after a fault.
     Return { outage_end: Option<Duration> },
-    /// On the true disk, after the last instance said that its cell had been recovered.
-    Recovered { outage_end: Option<Duration> },
+    /// On the true disk, after the last instance said that its cell had been recovered. It had that epoch.
+    Recovered { outage_end: Option<Duration>, epoch: u64 },
     /// On a copy of the true disk, beside the owner.
     Clone,
     /// On a disk that must be refused.
@@ -220,7 +220,7 @@ impl Program {
             Reason::Forgery => {
                 cx.violation(self.number, "it booted on a disk that must be refused")
             }
-            Reason::Recovered { .. } if generation_of(counter) == generation_of(self.epoch) => {
+            Reason::Recovered { epoch, .. } if generation_of(counter) == generation_of(epoch) => {
                 cx.violation(self.number, "an instance stopped for a recovery, and there was none")
             }
             Reason::Clone => self.rivals -= 1,

@@ -179,7 +179,7 @@ impl Program {
         if error.code() == Code::Unavailable {
             if was_owner {
                 let outage_end = *cx.setup.signals.recovery_applied();
-                self.deferred_boot = Some(Reason::Recovered { outage_end });
+                self.deferred_boot = Some(Reason::Recovered { outage_end, epoch: self.epoch });
                 self.relaunch_if_ownerless(cx);
             }
             return;

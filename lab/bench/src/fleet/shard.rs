@@ -120,7 +120,7 @@ impl Context<'_> {
             boots.ok.record(opened - due);
         }
         if let Reason::Return { outage_end: Some(end) }
-        | Reason::Recovered { outage_end: Some(end) } = reason
+        | Reason::Recovered { outage_end: Some(end), .. } = reason
         {
             boots.storm = boots.storm.max(opened.saturating_sub(end));
         }
