@@ -6,16 +6,19 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_channel::rustls::ClientConfig;
-use tallyguard_channel::{ChannelError, TlsIdentity, Trust, attest};
-use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tallyguard_channel::{ChannelError, KeyPin, TlsIdentity, Trust, attest};
+use tokio::io::{AsyncWrite, AsyncWriteExt, copy_bidirectional_with_sizes};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, watch};
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
 const DRAIN_PATIENCE: Duration = Duration::from_secs(1);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
+/// How often it knocks at each other host. A standby refuses that until it has taken over.
+const KNOCK_PAUSE: Duration = Duration::from_millis(100);
 
 /// It is called for each new launch, so that the latest floors and revocations count.
 pub type TrustLoader = Box<dyn Fn() -> Result<Trust, ChannelError> + Send + Sync>;
@@ -26,13 +29,16 @@ pub struct GateClient {
     trust: TrustLoader,
     key: TlsIdentity,
     timeout: Duration,
-    attested: Mutex<Option<Arc<AttestedGate>>>,
+    /// The launch that was last shown to own the volume.
+    attested: watch::Sender<Option<Arc<AttestedGate>>>,
+    attesting: Mutex<()>,
     /// Each local connection has a receiver.
     joined: watch::Sender<()>,
 }
 
 struct AttestedGate {
     address: String,
+    launch: KeyPin,
     /// It admits that launch's key alone.
     tls: Arc<ClientConfig>,
 }
@@ -50,18 +56,21 @@ impl GateClient {
             trust,
             key,
             timeout,
-            attested: Mutex::default(),
+            attested: watch::Sender::default(),
+            attesting: Mutex::default(),
             joined: watch::Sender::default(),
         })
     }
 
     /// Checks that the program can be trusted, and that its gate admits this key to `port`.
     pub async fn check(self: &Arc<Self>, port: u16) -> Result<(), ChannelError> {
-        let mut stream = self.open(&GateRequest::Port(port)).await?;
+        let (mut stream, _) = self.open(&GateRequest::Port(port)).await?;
         stream.shutdown().await.map_err(unreachable_gate)
     }
 
     /// Joins each connection to the program's `port`, for ever, and tells `warn` of any that it cannot.
+    ///
+    /// It resets the connections to a launch once another has taken over.
     pub async fn forward(
         self: Arc<Self>,
         listener: std::net::TcpListener,
@@ -70,6 +79,8 @@ impl GateClient {
     ) -> io::Result<()> {
         listener.set_nonblocking(true)?;
         let listener = TcpListener::from_std(listener)?;
+        let watch = |address: &String| self.clone().watch_for_successors(address.clone());
+        let _watches = JoinSet::from_iter(self.addresses.iter().map(watch));
         loop {
             match listener.accept().await {
                 Ok((local, _)) => drop(tokio::spawn(self.clone().join(local, port, warn))),
@@ -88,7 +99,7 @@ impl GateClient {
         self: &Arc<Self>,
         mut to: impl AsyncWrite + Unpin,
     ) -> Result<(), ChannelError> {
-        let mut output = self.open(&GateRequest::Output).await?;
+        let (mut output, _) = self.open(&GateRequest::Output).await?;
         tokio::io::copy(&mut output, &mut to).await.map(drop).map_err(unreachable_gate)
     }
 
@@ -102,38 +113,85 @@ impl GateClient {
         local.set_nodelay(true)?;
         let joined = async {
             let opened = self.open(&GateRequest::Port(port)).await.inspect_err(warn);
-            let mut gate = opened.map_err(io::Error::other)?;
-            tokio::io::copy_bidirectional_with_sizes(&mut local, &mut gate, PIECE, PIECE).await
+            let (mut stream, gate) = opened.map_err(io::Error::other)?;
+            let copy = copy_bidirectional_with_sizes(&mut local, &mut stream, PIECE, PIECE);
+            self.while_it_owns(&gate, copy).await
         };
         joined.await.map(drop).or_else(|_| local.set_zero_linger())
+    }
+
+    /// An owner that is dead, frozen or cut off says nothing of its end, so only its successor can.
+    async fn watch_for_successors(self: Arc<Self>, address: String) {
+        let mut attested = self.attested.subscribe();
+        let is_elsewhere = |it: &Option<Arc<AttestedGate>>| {
+            it.as_ref().is_some_and(|known| known.address != address)
+        };
+        while let Ok(known) = attested.wait_for(is_elsewhere).await.map(|it| it.clone()) {
+            if let Ok(Ok(_)) = timeout(self.timeout, TcpStream::connect(&address)).await {
+                let (client, address) = (self.clone(), address.clone());
+                let found = tokio::task::spawn_blocking(move || client.attest_at(address)).await;
+                let is_new = |it: &AttestedGate| known.iter().all(|old| old.launch != it.launch);
+                if let Some(successor) = found.ok().and_then(Result::ok).filter(is_new) {
+                    self.adopt(successor, &known);
+                }
+            }
+            sleep(KNOCK_PAUSE).await;
+        }
+    }
+
+    /// A quote shows a launch to be later only than one that was known `before` it was asked for.
+    fn adopt(&self, found: AttestedGate, before: &Option<Arc<AttestedGate>>) {
+        self.attested.send_if_modified(|known| {
+            let is_later = is_same(known, before);
+            if is_later {
+                *known = Some(found.into());
+            }
+            is_later
+        });
+    }
+
+    async fn while_it_owns<T>(
+        &self,
+        gate: &AttestedGate,
+        work: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        let mut attested = self.attested.subscribe();
+        let replaced = attested.wait_for(|it| it.iter().any(|known| known.launch != gate.launch));
+        tokio::select! {
+            biased;
+            done = work => done,
+            _ = replaced => Err(io::Error::other("another launch has taken over")),
+        }
     }
 
     async fn open(
         self: &Arc<Self>,
         request: &GateRequest,
-    ) -> Result<TlsStream<TcpStream>, ChannelError> {
-        let known = self.attested.lock().await.clone();
+    ) -> Result<(TlsStream<TcpStream>, Arc<AttestedGate>), ChannelError> {
+        let known = self.attested.borrow().clone();
         if let Some(gate) = &known {
             match self.open_at(gate, request).await {
                 Err(ChannelError::NoQuote(_)) => {}
-                outcome => return outcome,
+                outcome => return Ok((outcome?, gate.clone())),
             }
         }
-        self.open_at(&*self.attest_again(known).await?, request).await
+        // Connections that find the same launch gone share one attestation.
+        let mut attested = self.attested.subscribe();
+        tokio::select! {
+            biased;
+            _ = attested.wait_for(|it| !is_same(it, &known)) => {}
+            found = self.attest_again(&known) => found?,
+        }
+        let gate = self.attested.borrow().clone().expect("one has just been attested");
+        Ok((self.open_at(&gate, request).await?, gate))
     }
 
-    /// Connections that find the same launch gone share one attestation.
     async fn attest_again(
         self: &Arc<Self>,
-        gone: Option<Arc<AttestedGate>>,
-    ) -> Result<Arc<AttestedGate>, ChannelError> {
-        let mut attested = self.attested.lock().await;
-        let is_newer = |it: &Arc<_>| !gone.as_ref().is_some_and(|gone| Arc::ptr_eq(gone, it));
-        if let Some(newer) = attested.clone().filter(is_newer) {
-            return Ok(newer);
-        }
-        *attested = None;
-        let mut attempts = tokio::task::JoinSet::new();
+        gone: &Option<Arc<AttestedGate>>,
+    ) -> Result<(), ChannelError> {
+        let _turn = self.attesting.lock().await;
+        let mut attempts = JoinSet::new();
         for address in self.addresses.clone() {
             let client = self.clone();
             attempts.spawn_blocking(move || client.attest_at(address));
@@ -141,7 +199,10 @@ impl GateClient {
         let mut failure = ChannelError::BadArgument("no gate's address was given".into());
         while let Some(attempt) = attempts.join_next().await {
             match attempt.expect("attesting does not panic") {
-                Ok(gate) => return Ok(attested.insert(gate.into()).clone()),
+                Ok(gate) => {
+                    self.adopt(gate, gone);
+                    return Ok(());
+                }
                 // An impostor is worse news than a gate that is down.
                 Err(_) if matches!(failure, ChannelError::Untrusted(_)) => {}
                 Err(why) => failure = why,
@@ -152,7 +213,8 @@ impl GateClient {
 
     fn attest_at(&self, address: String) -> Result<AttestedGate, ChannelError> {
         let server = attest(&format!("https://{address}"), &(self.trust)()?, self.timeout)?;
-        Ok(AttestedGate { address, tls: server.client_config(Some(&self.key)).into() })
+        let tls = server.client_config(Some(&self.key)).into();
+        Ok(AttestedGate { address, launch: server.pin, tls })
     }
 
     async fn open_at(
@@ -169,6 +231,7 @@ impl GateClient {
             stream.flush().await?;
             io::Result::Ok((parse_status(&read_head(&mut stream).await?), stream))
         };
+        let opening = self.while_it_owns(gate, opening);
         let opened = timeout(self.timeout, opening).await.unwrap_or_else(|late| Err(late.into()));
         let why = match (opened.map_err(unreachable_gate)?, request) {
             ((Some(200), stream), _) => return Ok(stream),
@@ -178,6 +241,10 @@ impl GateClient {
         };
         Err(ChannelError::BadArgument(format!("the program refused the connection: {why}")))
     }
+}
+
+fn is_same(one: &Option<Arc<AttestedGate>>, other: &Option<Arc<AttestedGate>>) -> bool {
+    one.as_ref().map(Arc::as_ptr) == other.as_ref().map(Arc::as_ptr)
 }
 
 fn unreachable_gate(why: io::Error) -> ChannelError {

@@ -199,3 +199,33 @@ fn the_end_of_the_output_is_kept_and_is_saved_before_it_is_read() {
     assert!(kept.len() == 32 << 10 && kept.ends_with(b"last words"));
     assert!(read == [b"\n[some output is left out]\n", &kept[..]].concat());
 }
+
+/// The old gate still accepts, as on a host that is cut off from the mesh alone.
+#[test]
+fn a_proxy_leaves_a_silent_owner_for_its_successor_on_another_host() {
+    let (site, proxy) = (Site::new(), listener());
+    let _context = site.runtime.enter();
+    let standby = tokio::net::TcpSocket::new_v4().unwrap();
+    standby.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let gates = vec![site.gate.clone(), standby.local_addr().unwrap().to_string()];
+    let trust = Trust::in_any_program(site.mesh.testbed.authority.clone());
+    let client =
+        GateClient::new(gates, Box::new(move || Ok(trust.clone())), site.key.clone(), PATIENCE);
+    let address = proxy.local_addr().unwrap();
+    site.runtime.spawn(client.forward(proxy, PORT, |why| panic!("{why}")));
+    let mut stuck = TcpStream::connect(address).unwrap();
+    let _far = site.program.accept().unwrap();
+
+    let ((volume, files), program) = (boot(&site.mesh, &site.disk.snapshot()), listener());
+    let inside = program.local_addr().unwrap();
+    let ports = (&[PORT][..], Box::new(move |_| TcpStream::connect(inside)) as _);
+    let output = Arc::new(ProgramOutput::open(files.clone()).unwrap());
+    let channel = ProgramChannel::new(&volume, "").unwrap();
+    let gate = ReplyGate::new(channel, files.acks(), vec![site.key.pin()], ports, output);
+    site.runtime.spawn(gate.serve(standby.listen(16).unwrap().into_std().unwrap()));
+
+    assert_eq!(next(&mut stuck, PATIENCE), Err(ErrorKind::ConnectionReset));
+    let mut near = TcpStream::connect(address).unwrap();
+    program.accept().unwrap().0.write_all(b"!").unwrap();
+    assert_eq!(next(&mut near, PATIENCE), Ok(Some(b'!')));
+}
