@@ -23,6 +23,13 @@ enum LaunchedAs {
     PromotedStandby,
 }
 
+fn launch_as(how: LaunchedAs, rig: &mut Rig, disk: usize) -> usize {
+    let purpose = if how == PromotedStandby { Purpose::Standby } else { Purpose::Serve };
+    let (claimant, epoch) = (rig.launch(disk, purpose), rig.head().epoch);
+    rig.instance(claimant).promote(epoch);
+    claimant
+}
+
 /// The owner has a write acked between any two steps of the claimant, so every plain claim loses.
 /// `copy` sees the owner's files after each, and keeps the claimant's directory up to date.
 /// Returns how the claimant's boot ended, and whether the owner was fenced.
@@ -55,9 +62,7 @@ fn race_in(
         rig.settle();
         copy(rig.files(0), &mut rig.disks[disk].visible);
     }
-    let purpose = if how == PromotedStandby { Purpose::Standby } else { Purpose::Serve };
-    let (claimant, epoch) = (rig.launch(disk, purpose), rig.head().epoch);
-    rig.instance(claimant).promote(epoch);
+    let claimant = launch_as(how, &mut rig, disk);
     for value in (0..).map(|number: u32| number.to_string()) {
         if rig.instance(claimant).booted().is_some() {
             break;
@@ -300,9 +305,8 @@ fn a_promoted_standby_wins_on_a_copy_that_has_each_head_by_its_first_look() {
 
 #[test]
 fn a_copy_that_always_lags_is_refused_and_fences_nobody() {
-    for (lag, how) in
-        [25, 40, 100, 400].into_iter().flat_map(|it| [(it, PlainBoot), (it, PromotedStandby)])
-    {
+    let lags = (25..400).step_by(5).chain((425..1200).step_by(50));
+    for (lag, how) in lags.flat_map(|it| [(it, PlainBoot), (it, PromotedStandby)]) {
         let (booted, fenced) = lagging(how, lag as u64, lag);
         assert!(
             matches!(booted, Err(Code::Stale | Code::Unavailable)) && !fenced,
@@ -368,14 +372,19 @@ fn a_copy_that_keeps_up_but_lacks_a_file_fences_nobody() {
 /// A node answers a fence that fails from its log, which need not have the owner's acked writes.
 #[test]
 fn a_fence_that_a_rival_has_overtaken_raises_no_alarm() {
+    [BesideTheOwner, PromotedStandby].into_iter().for_each(overtake_fences);
+}
+
+fn overtake_fences(how: LaunchedAs) {
     let mut overtaken = 0;
     for (seed, rival_claims_at) in (0..5).flat_map(|seed| (0..60).map(move |step| (seed, step))) {
         let mut rig = Rig::new(seed);
-        (rig.options.checkpoint_after, rig.shows_the_writer) = (1 << 20, true);
+        (rig.options.checkpoint_after, rig.shows_the_writer) = (1 << 20, how == BesideTheOwner);
         let mut owner = rig.boot(0).unwrap();
-        let claimant = rig.launch(0, Purpose::Serve);
+        let claimant = launch_as(how, &mut rig, 0);
         let mut logged = rig.head();
-        for step in 0.. {
+        // A standby whose rival has won goes back to waiting.
+        for step in (0..).take_while(|&step| how != PromotedStandby || step < 300) {
             if rig.instance(claimant).booted().is_some() {
                 break;
             }
@@ -403,28 +412,45 @@ fn a_fence_that_a_rival_has_overtaken_raises_no_alarm() {
                 rig.step_or_tick();
             }
         }
-        let error = rig.finish_boot(claimant).err().map(|error| error.code());
+        let booted = match how {
+            PromotedStandby => rig.instance(claimant).booted(),
+            _ => Some(rig.finish_boot(claimant)),
+        };
+        let error = booted.and_then(Result::err).map(|error| error.code());
         assert!(matches!(error, None | Some(Code::Unavailable)), "seed {seed}: {error:?}");
     }
     assert!(overtaken > 0);
 }
 
-/// A mirror that is `lag` steps behind. Every `interval` steps, `pass` updates it.
-fn mirror(
+/// A plain boot is refused and fences nobody. A promoted standby may win.
+#[track_caller]
+fn assert_boots_or_fences_nobody(
+    how: LaunchedAs,
     seed: u64,
-    lag: usize,
+    (booted, fenced): (Result<(), Code>, bool),
+) {
+    assert!(booted.is_ok() || !fenced, "no instance is left at seed {seed}: {booted:?}");
+    assert!(booted.is_err() || how != PlainBoot, "seed {seed}");
+}
+
+/// On a mirror that is `seed` steps behind. Every `interval` steps, `pass` updates it.
+#[track_caller]
+fn race_on_a_mirror(
+    how: LaunchedAs,
+    seed: u64,
     interval: usize,
     checkpoint_after: usize,
     pass: fn(Files, &mut Files),
-) -> (Result<(), Code>, bool) {
+) {
     let (mut in_transit, mut steps, mut rig) = (VecDeque::new(), 0, Rig::new(seed));
     rig.options.checkpoint_after = checkpoint_after;
-    race_in(PlainBoot, rig, 0, |owners, own| {
+    let outcome = race_in(how, rig, 0, |owners, own| {
         in_transit.push_back(owners);
         steps += 1;
-        let due = (in_transit.len() > lag).then(|| in_transit.pop_front().unwrap());
+        let due = (in_transit.len() > seed as usize).then(|| in_transit.pop_front().unwrap());
         due.into_iter().filter(|_| steps % interval == 0).for_each(|files| pass(files, own));
-    })
+    });
+    assert_boots_or_fences_nobody(how, seed, outcome);
 }
 
 fn add_new_files(owners: Files, own: &mut Files) {
@@ -436,39 +462,72 @@ fn add_new_files(owners: Files, own: &mut Files) {
 #[test]
 fn a_copy_that_takes_each_file_once_boots_or_fences_nobody() {
     for (seed, log) in (0..30).flat_map(|it| [(it, OPTIONS.checkpoint_after), (it, 2000)]) {
-        let (booted, fenced) = mirror(seed, seed as usize, 1, log, add_new_files);
-        assert!(booted.is_err() && !fenced, "seed {seed}: {booted:?}");
+        for how in [PlainBoot, PromotedStandby] {
+            race_on_a_mirror(how, seed, 1, log, add_new_files);
+        }
     }
 }
 
 #[test]
 fn a_copy_that_takes_each_file_once_and_deletes_the_old_boots_or_fences_nobody() {
     for (seed, log) in (0..30).flat_map(|it| [(it, 200), (it, 600), (it, 1200)]) {
-        let (booted, fenced) = mirror(seed, seed as usize, 3, log, |owners, own| {
+        race_on_a_mirror(PlainBoot, seed, 3, log, |owners, own| {
             own.0.retain(|file, _| owners.0.contains_key(file));
             add_new_files(owners, own);
         });
-        assert!(booted.is_err() && !fenced, "seed {seed}: {booted:?}");
     }
 }
 
 #[test]
 fn a_copy_that_lags_slightly_boots_or_fences_nobody() {
-    for seed in 0..100 {
-        let (booted, fenced) = lagging(PlainBoot, seed, 1 + seed as usize % 25);
-        assert!(booted.is_err() && !fenced, "seed {seed}: {booted:?}");
+    for (seed, how) in (0..100).flat_map(|it| [(it, PlainBoot), (it, PromotedStandby)]) {
+        assert_boots_or_fences_nobody(how, seed, lagging(how, seed, 1 + seed as usize % 25));
+    }
+}
+
+fn race_on_passes(how: LaunchedAs) {
+    for (interval, seed) in (2..42).flat_map(|it| (0..30).map(move |seed| (it, seed))) {
+        race_on_a_mirror(how, seed, interval, 4000, |owners, own| own.0.extend(owners.0));
     }
 }
 
 #[test]
 fn a_copy_that_is_updated_in_passes_of_any_pace_boots_or_fences_nobody() {
-    for (interval, seed) in
-        (2..42).step_by(3).flat_map(|it| (0..30).step_by(3).map(move |seed| (it, seed)))
-    {
-        let (booted, fenced) =
-            mirror(seed, seed as usize, interval, 4000, |owners, own| own.0.extend(owners.0));
-        assert!(booted.is_err() && !fenced, "seed {seed}: {booted:?}");
+    race_on_passes(PlainBoot);
+}
+
+/// Expected to fail: after its fence, a standby does not wait for the next pass.
+#[test]
+#[should_panic = "no instance is left"]
+fn known_issue_a_promoted_standby_on_a_mirror_boots_or_fences_nobody() {
+    race_on_passes(PromotedStandby);
+}
+
+/// Expected to fail, for the same reason.
+#[test]
+#[should_panic = "Stale"]
+fn known_issue_a_promoted_standby_that_has_fenced_waits_for_a_copy_that_stalls() {
+    let mut rig = Rig::new(0);
+    rig.options.checkpoint_after = 20_000;
+    let owner = rig.boot(0).unwrap();
+    let disk = rig.copy_disk(0);
+    let claimant = launch_as(PromotedStandby, &mut rig, disk);
+    // The copy stays one write behind until the fence.
+    while rig.head().owner.is_some() && rig.instance(claimant).booted().is_none() {
+        rig.programs[claimant].paused = true;
+        rig.disks[disk].visible = rig.files(0);
+        rig.put(owner, "key", "value").unwrap();
+        rig.settle();
+        rig.programs[claimant].paused = false;
+        rig.step_or_tick();
     }
+    for _ in 0..500 {
+        rig.settle();
+        rig.instance(claimant).tick();
+    }
+    assert_eq!((rig.instance(claimant).booted(), rig.head().owner), (None, None));
+    rig.disks[disk].visible = rig.files(0);
+    rig.finish_boot(claimant).unwrap();
 }
 
 #[test]

@@ -1,0 +1,14 @@
+# A promoted standby does not wait for its mirror
+
+Status: open
+Found by: a second reading of the tests of mirrors
+
+**How it showed.** When boots stopped guessing about mirrors, the tests with mirrors that lag went on playing only plain boots, which can no longer fence at all. The manual now sends such failovers to `volume promote`.
+Played as a promoted standby, the same mirrors make it fence the owner and then end with `stale`, even if a pass comes after every second write. The volume has no owner until the next launch. Nothing is lost.
+
+**Cause.** Two looks that find the same files make a refusal final, and nothing waits between them. Release 0.6 waited for its timeout after its own fence. [The journal](../busy-takeover.md) chose to drop that wait,
+but the manual and the known issues did not say so.
+
+**A fix to try.** In `Claimant::start_again`, let a standby that has fenced rest, and keep no `Stale` refusal, until its timeout.
+
+**Expected to fail.** `known_issue_a_promoted_standby_on_a_mirror_boots_or_fences_nobody`, `known_issue_a_promoted_standby_that_has_fenced_waits_for_a_copy_that_stalls`
