@@ -170,7 +170,7 @@ pub fn run(site: &Site, name: &str, size: &str) -> Result<()> {
     measure(place, "load", count, || {
         records.write(volume.pipelined(), (0..count).map(|it| (it, None)))
     })?;
-    // The other runs merge into the oldest at half of its size, so this is over one whole round of merges.
+    // The other runs merge into the oldest at two fifths of its size, so this is over one whole round of merges.
     let updates = count * 4 / 5;
     measure(place, "updates", updates, || records.update(volume.pipelined(), updates))?;
     measure(place, "uneven reads", 0, || {

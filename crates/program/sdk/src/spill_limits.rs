@@ -15,6 +15,8 @@ pub struct SpillLimits {
     pub table_entries: usize,
     /// With more runs of segments than this, writes slow to the pace of merges.
     pub easy_runs: usize,
+    /// They also do once the newer runs are this many tables past the size at which they merge into the oldest.
+    pub easy_tables: u64,
     /// How large the segments are made.
     pub sizes: SegmentSizes,
 }
@@ -26,6 +28,7 @@ impl SpillLimits {
         table_bytes: 32 << 20,
         table_entries: 500_000,
         easy_runs: 20,
+        easy_tables: 2,
         sizes: SegmentSizes::DEFAULT,
     };
 

@@ -1,5 +1,6 @@
 //! The writes that are to become one record.
 
+use super::layers::PaceTime;
 use crate::format::file::Block;
 use crate::store::StorePage;
 use tallyguard_protocol::ids::Digest;
@@ -22,6 +23,7 @@ pub(super) struct Batch {
     pub unlogged: Option<Digest>,
     /// The files may reach this size with it, however far deletions have lowered the limit since.
     pub limit: usize,
+    pub queued: PaceTime,
     pub only_deletes: bool,
     /// Each of its writes frees as much as it logs.
     pub only_frees: bool,
@@ -37,6 +39,7 @@ impl Batch {
             snapshot: None,
             unlogged: None,
             limit: usize::MAX,
+            queued: PaceTime::default(),
             only_deletes: true,
             only_frees: true,
         }

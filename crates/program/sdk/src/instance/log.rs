@@ -23,6 +23,7 @@ use crate::{Error, SpillLimits};
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
+use std::time::Duration;
 use tallyguard_layout::{Clear, Inventory, Listed, Witness};
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::planted::Bug;
@@ -77,6 +78,7 @@ pub(super) struct Log {
     trims: Vec<DiskOp>,
     budget: DiskBudget,
     spills: SpillLimits,
+    timeout: Duration,
     /// From the first spill on. It then sets the pace, and the budget only counts.
     pub layers: Option<Box<LayerFiles>>,
     /// The length of the last list of runs.
@@ -133,13 +135,15 @@ impl Log {
         let inherited =
             InheritedLayers { listed: &segments, are_unread: boot.leaves_segments_unread() };
         let stored_group = loaded.inventory.as_ref().and_then(|inventory| inventory.group);
-        let layers = || LayerFiles::new(spills, group.is_some(), inherited, &loaded.store);
+        let timeout = options.timeout;
+        let layers = || LayerFiles::new(spills, timeout, group.is_some(), inherited, &loaded.store);
         Self {
             keys: boot.keys.clone(),
             group: *group,
             owes_group: !loaded.sources.is_empty()
                 && group.map(|it| it.hash) != stored_group.map(|it| it.hash),
             spills,
+            timeout,
             layers: loaded.store.runs().is_layered().then(layers),
             epoch,
             // Left to itself it would grow to four, which most volumes never need.
@@ -274,6 +278,7 @@ impl Log {
                 snapshot,
                 unlogged: None,
                 limit,
+                queued: self.layers.as_deref().map(LayerFiles::now).unwrap_or_default(),
                 only_deletes: true,
                 only_frees: true,
             }
@@ -296,8 +301,9 @@ impl Log {
     fn take_snapshot(&mut self, store: &mut Store) -> Vec<StorePage> {
         if self.layers.is_some() || self.spill_is_due(store) {
             store.freeze();
-            let (spills, has_copies) = (self.spills, self.group.is_some());
-            let new = || LayerFiles::new(spills, has_copies, InheritedLayers::default(), store);
+            let (spills, timeout, has_copies) = (self.spills, self.timeout, self.group.is_some());
+            let new =
+                || LayerFiles::new(spills, timeout, has_copies, InheritedLayers::default(), store);
             self.layers.get_or_insert_with(new).note_freeze(store);
         }
         (self.checkpointing, self.owes_checkpoint) = (true, false);
@@ -417,16 +423,16 @@ impl Log {
             self.checkpoint = Some(Box::new(checkpoint));
         }
         let (files, is_logged) = (self.files.len(), batch.unlogged.is_none());
-        let may_go = match (&self.checkpoint, &self.layers) {
+        let may_go = match (&self.checkpoint, &mut self.layers) {
             (Some(checkpoint), _) if checkpoint.awaits_record() => true,
             (Some(checkpoint), None) => {
                 is_logged && self.budget.has_room(store, files, bytes, checkpoint.share_left())
             }
             (None, None) => true,
             (spill, Some(layers)) => {
-                let keeps_pace = || !has_too_many_files(files) && layers.spill_allows();
-                (spill.is_none() || is_logged && keeps_pace())
-                    && (bytes == 0 || layers.merges_allow(store, self.backlog_bytes))
+                let keeps_pace = !has_too_many_files(files) && layers.spill_allows();
+                (spill.is_none() || is_logged && keeps_pace)
+                    && (bytes == 0 || layers.merges_allow(batch.queued, store, self.backlog_bytes))
             }
         };
         self.checkpoint.iter_mut().filter(|_| !may_go).for_each(|checkpoint| checkpoint.hurry());

@@ -25,6 +25,7 @@ pub(crate) use cache::BlockCache;
 pub(crate) use cursor::{KeyBounds, MergedCursor, PageSource, SortedPage};
 pub(crate) use file::RetiredSegment;
 pub(crate) use job::{BuiltSegment, JobId, JobPiece, SegmentJob};
+pub(crate) use plan::RunShares;
 pub(crate) use reader::SegmentReader;
 pub use reader::{BlockAddress, BlockSource, ReadFailure, SharedValue};
 pub(crate) use runs::Runs;

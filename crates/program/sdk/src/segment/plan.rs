@@ -6,7 +6,26 @@ use std::ops::Range;
 /// of them, and bounds how often a byte is written again.
 const LEAST_GROWTH_IN_HALVES: u64 = 7;
 /// All are merged into the oldest once the others have this share of its size, which bounds the disk's use.
-const OLDEST_SHARE: u64 = 2;
+const UPPER_SHARE: f64 = 0.4;
+
+/// How the runs' bytes divide. The upper ones may all be waste, since they can replace as many of the base.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct RunShares {
+    /// The oldest run, and those just above it that have only later keys, as in the middle of a merge.
+    pub base: u64,
+    pub upper: u64,
+}
+
+impl RunShares {
+    /// What the upper runs have beyond the size at which they are merged into the base.
+    pub fn excess(&self) -> u64 {
+        self.upper.saturating_sub(due_above(self.base))
+    }
+}
+
+fn due_above(oldest_bytes: u64) -> u64 {
+    (oldest_bytes as f64 * UPPER_SHARE) as u64
+}
 
 /// Newest first in every list.
 #[derive(Clone, Copy, Default)]
@@ -39,7 +58,7 @@ fn into_the_oldest(runs: &[RunSize]) -> Option<Range<usize>> {
     // A deletion is small, and frees an entry.
     let weight = |run: &RunSize| run.deletions.saturating_mul(oldest.bytes_an_entry()) + run.bytes;
     let above = others.iter().map(weight).fold(0, u64::saturating_add);
-    (!others.is_empty() && above >= oldest.bytes / OLDEST_SHARE).then_some(chosen)
+    (!others.is_empty() && above >= due_above(oldest.bytes)).then_some(chosen)
 }
 
 /// The fewest idle runs that end with the last, and are worth merging.
@@ -73,7 +92,7 @@ mod tests {
                     runs.splice(chosen, [run(bytes)]);
                 }
                 assert!(runs.len() <= most_runs, "{}", runs.len());
-                assert!(runs.iter().map(|run| run.bytes).sum::<u64>() <= volume * 3 / 2);
+                assert!(runs.iter().map(|run| run.bytes).sum::<u64>() <= volume * 7 / 5);
             }
             assert!(written <= most_written * spills * 32, "{written}");
         }

@@ -8,7 +8,7 @@ use super::cursor::{PageSource, SortedPage};
 use super::file::{RetiredSegment, SealedSegment};
 use super::job::{BuiltSegment, JobId, JobOutput, SegmentJob};
 use super::list;
-use super::plan::{self, RunSize};
+use super::plan::{self, RunShares, RunSize};
 use super::reader::{ReadFailure, SegmentReader};
 use super::run::{RunParts, RunWalk, SegmentPart, parts_from};
 use super::sizes::SegmentSizes;
@@ -52,10 +52,18 @@ struct SpillProgress {
     has_step_out: bool,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Copy)]
 struct MergeProgress {
     job: JobId,
+    /// Of its inputs, when it began.
+    bytes: u64,
     has_step_out: bool,
+}
+
+impl MergeProgress {
+    fn may_step(&self, largest: u64) -> bool {
+        !self.has_step_out && self.bytes <= largest
+    }
 }
 
 impl Runs {
@@ -80,7 +88,7 @@ impl Runs {
         self.0.is_some()
     }
 
-    fn each(&self) -> impl Iterator<Item = &RunParts> {
+    fn each(&self) -> impl DoubleEndedIterator<Item = &RunParts> {
         let runs = self.0.iter().flat_map(|list| &list.runs);
         runs.map(|run| &run.parts).filter(|parts| !parts.is_empty())
     }
@@ -97,8 +105,22 @@ impl Runs {
         self.files().map(|listed| listed.length).sum()
     }
 
-    pub fn has_merge_work(&self) -> bool {
-        self.0.iter().flat_map(|list| &list.merges).any(|merge| !merge.has_step_out)
+    pub fn shares(&self) -> RunShares {
+        let (mut shares, mut last_key) = (RunShares::default(), None::<&[u8]>);
+        for parts in self.each().rev() {
+            if shares.upper == 0 && last_key < Some(&parts[0].first_key) {
+                shares.base += size_of_run(parts).bytes;
+                last_key = parts.last().map(|part| &part.segment.last_key[..]);
+            } else {
+                shares.upper += size_of_run(parts).bytes;
+            }
+        }
+        shares
+    }
+
+    /// Merges of more than `largest` bytes do not count, here and in [`Self::next_merge`].
+    pub fn has_merge_work(&self, largest: u64) -> bool {
+        self.0.iter().flat_map(|list| &list.merges).any(|merge| merge.may_step(largest))
     }
 
     /// About what deleting one key would free.
@@ -169,15 +191,16 @@ impl Runs {
         keys: &Keys,
         file: FileName,
         sizes: SegmentSizes,
+        largest: u64,
     ) -> Option<SegmentJob> {
-        if !self.has_merge_work() {
+        if !self.has_merge_work(largest) {
             return None;
         }
         let segment_bytes = sizes.segment_for(self.stored_bytes());
         let list = self.list();
-        let at = list.merges.iter().position(|merge| !merge.has_step_out)?;
-        let job = list.merges.remove(at)?.job;
-        list.merges.push_back(MergeProgress { job, has_step_out: true });
+        let at = list.merges.iter().position(|merge| merge.may_step(largest))?;
+        let merge @ MergeProgress { job, .. } = list.merges.remove(at)?;
+        list.merges.push_back(MergeProgress { has_step_out: true, ..merge });
         let place = list.place_of(job);
         let is_oldest = place.end == list.runs.len();
         let inputs =
@@ -282,8 +305,9 @@ impl RunList {
                 return;
             };
             let job = self.start_run(chosen.end);
+            let bytes = sizes[chosen.clone()].iter().map(|size| size.bytes).sum();
             self.runs[chosen].iter_mut().for_each(|run| run.job = Some(job));
-            self.merges.push_back(MergeProgress { job, has_step_out: false });
+            self.merges.push_back(MergeProgress { job, bytes, has_step_out: false });
         }
     }
 

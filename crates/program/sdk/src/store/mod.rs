@@ -179,14 +179,15 @@ impl Store {
         self.runs.next_spill((table.walk(), table.encoded_bytes), keys, file, sizes)
     }
 
-    /// The next step of the merge that has waited longest. It may make `file`.
+    /// The next step of the merge that has waited longest, among those of up to `largest` bytes. It may make `file`.
     pub fn next_merge(
         &mut self,
         keys: &Keys,
         file: FileName,
         sizes: SegmentSizes,
+        largest: u64,
     ) -> Option<SegmentJob> {
-        self.runs.next_merge(keys, file, sizes)
+        self.runs.next_merge(keys, file, sizes, largest)
     }
 
     /// Takes a step's result, once its file is synced.

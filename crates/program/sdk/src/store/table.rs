@@ -19,7 +19,7 @@ pub(crate) struct MemoryTable {
     /// Deletions included, here and in the bytes.
     pub(super) entries: usize,
     pub(super) deletions: usize,
-    pub(super) encoded_bytes: usize,
+    pub encoded_bytes: usize,
     recent_pages: RecentPages,
 }
 

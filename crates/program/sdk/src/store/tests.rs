@@ -74,7 +74,10 @@ impl Rig {
     }
 
     fn start_jobs(&mut self) {
-        for start in [Store::next_spill, Store::next_merge] {
+        let next_merge = |store: &mut Store, keys: &Keys, file, sizes| {
+            store.next_merge(keys, file, sizes, u64::MAX)
+        };
+        for start in [Store::next_spill, next_merge] {
             self.serial += 1;
             let file = FileName { counter: 1, kind: FileKind::Segment { serial: self.serial } };
             self.jobs.extend(start(&mut self.store, &self.keys, file, SIZES));

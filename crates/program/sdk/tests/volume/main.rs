@@ -22,6 +22,7 @@ mod real_io;
 mod real_segments;
 mod rig;
 mod scans;
+mod segment_room;
 mod sharing;
 mod shedding;
 mod space;

@@ -45,7 +45,7 @@ fn assert_no_file_is_left_over(rig: &Rig) {
     );
 }
 
-fn is_of_a_merge(event: &Event) -> bool {
+pub fn is_of_a_merge(event: &Event) -> bool {
     match event {
         Event::Write(lane, _) | Event::Sync(lane, ..) => *lane == Lane::Merge,
         Event::Job(job) => job.lane() == Lane::Merge,
@@ -134,7 +134,7 @@ fn a_volume_that_has_not_reached_its_first_spill_makes_no_segment() {
 fn a_write_is_one_append_and_waits_for_no_spill_or_merge() {
     let mut rig = spilling_rig(0);
     // Its merges stand still for long, and are not to be outrun.
-    rig.options.spills.easy_runs = 100;
+    (rig.options.spills.easy_runs, rig.options.spills.easy_tables) = (100, 100);
     let (owner, _) = filled(&mut rig, 300);
     let is_of_the_log = |event: &Event| match event {
         Event::Write(lane, _) | Event::Sync(lane, ..) => *lane == Lane::Main,

@@ -1,9 +1,13 @@
 //! Work that is too slow for the volume's lock.
 
+use crate::SpillLimits;
 use crate::disk::Lane;
 use crate::segment::{BlockSource, JobPiece, ReadFailure, SegmentJob};
 use crate::store::MemoryTable;
 use std::fmt;
+
+/// The next table uses the memory of a smaller one again. Only a first spill's is this large.
+const LEAST_RELEASED_TABLE: usize = 2 * SpillLimits::DEFAULT.table_bytes;
 
 /// A piece of a spill or a merge, which takes some milliseconds and may read the disk. Run it with no
 /// lock held, and give the result to [`Instance::job_done`](crate::instance::Instance::job_done).
@@ -53,7 +57,9 @@ impl VolumeJob {
                 Some(MadePiece { place, piece: job.next_piece(disk), job })
             }
             VolumeWork::Wipe(table) => {
+                let is_large = table.encoded_bytes >= LEAST_RELEASED_TABLE;
                 drop(table);
+                is_large.then(crate::heap::release_free_pages);
                 None
             }
         })

@@ -14,6 +14,8 @@ pub(super) struct SegmentListing {
     retired: Vec<RetiredSegment>,
     /// How many of those had readers when the last inventory was made. They come first.
     held: usize,
+    /// What those that still had readers took, when that was last looked at.
+    pub held_bytes: u64,
     /// An earlier launch listed these for its readers.
     inherited: Vec<Listed>,
     /// Whole segments that no record has listed yet.
@@ -52,7 +54,9 @@ impl SegmentListing {
 
     /// Readers end unseen.
     pub fn look_at_readers(&mut self) {
-        self.is_outdated |= !self.retired[..self.held].iter().all(RetiredSegment::has_readers);
+        let read = self.retired[..self.held].iter().filter(|it| it.has_readers());
+        self.held_bytes = read.clone().map(|it| it.listed().length).sum();
+        self.is_outdated |= read.count() < self.held;
     }
 
     /// The segments for the inventory of the record that ends at `counter`.
@@ -64,6 +68,7 @@ impl SegmentListing {
         self.unacked.push_back((counter, dropped));
         self.unlisted.clear();
         (self.held, self.is_outdated) = (self.retired.len(), false);
+        self.look_at_readers();
         runs.files().chain(self.retired.iter().map(RetiredSegment::listed))
     }
 

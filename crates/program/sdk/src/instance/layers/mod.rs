@@ -13,6 +13,7 @@ mod room;
 mod scrub;
 
 pub use job::{DoneJob, VolumeJob};
+pub(super) use pace::PaceTime;
 
 use super::backoff::Backoff;
 use super::bare::BareInstance;
@@ -30,6 +31,7 @@ use pace::WritePace;
 use room::DiskRoom;
 use scrub::SegmentScrub;
 use std::io::ErrorKind::TimedOut;
+use std::time::Duration;
 use tallyguard_layout::Listed;
 use tallyguard_protocol::planted::Bug;
 
@@ -91,6 +93,7 @@ pub(super) struct LayerFiles {
 impl LayerFiles {
     pub fn new(
         limits: SpillLimits,
+        timeout: Duration,
         has_copies: bool,
         inherited: InheritedLayers,
         store: &Store,
@@ -99,7 +102,7 @@ impl LayerFiles {
             limits,
             listing: SegmentListing::new(inherited.listed, store.runs()),
             room: DiskRoom::new(limits, store.runs()),
-            pace: WritePace::default(),
+            pace: WritePace::new(timeout),
             scrub: SegmentScrub::new(has_copies, inherited.are_unread, store.runs()),
             serial: 0,
             inventories: 0,
@@ -133,6 +136,7 @@ impl LayerFiles {
     }
 
     pub fn tick(&mut self, ownership: &Ownership) {
+        self.pace.tick();
         if self.is_resting && self.backoff.tick(false, 0) {
             self.is_resting = false;
         }
@@ -193,7 +197,7 @@ impl LayerFiles {
         self.room.ask_again();
         self.wants_to_begin = !self.may_merge;
         let will_spill = self.is_spilling || self.spill_frees_room(store, backlog);
-        let has_work = store.runs().has_merge_work() || !self.has_compacted;
+        let has_work = store.runs().has_merge_work(u64::MAX) || !self.has_compacted;
         let will_merge = has_work || !self.is_idle();
         if self.wants_to_begin || will_merge || will_spill || self.room.may_have_grown() {
             return Err(Error::Unavailable(Stall::MakingRoom));
@@ -219,11 +223,10 @@ impl LayerFiles {
 
     /// `logged` is what the logs have taken since the table was last frozen.
     pub fn spill_is_due(&self, store: &Store, logged: usize, backlog: usize) -> bool {
-        let is_merging = self.merge.is_some() || store.runs().has_merge_work() && !self.is_resting;
         logged.max(store.encoded_bytes()) >= self.room.table_bytes
             || store.table_entries() >= self.limits.table_entries
             || self.room.is_worth_spilling(store.table_entries() - store.keys())
-            || !is_merging && self.spill_frees_room(store, backlog)
+            || !self.is_merging(store) && self.spill_frees_room(store, backlog)
     }
 
     /// A large volume's inventories can fill a log by themselves. But a spill's own must not call for the next.
@@ -235,14 +238,23 @@ impl LayerFiles {
         self.pace.spill_allows(self.room.table_bytes)
     }
 
+    pub fn now(&self) -> PaceTime {
+        self.pace.now()
+    }
+
+    fn largest_merge(&self) -> u64 {
+        self.room.largest_merge(self.listing.held_bytes)
+    }
+
+    fn is_merging(&self, store: &Store) -> bool {
+        self.merge.is_some()
+            || !self.is_resting && store.runs().has_merge_work(self.largest_merge())
+    }
+
     /// Writes wait only for a merge that can go on without them.
-    pub fn merges_allow(&self, store: &Store, backlog: usize) -> bool {
-        let can_go_on = self.merge.is_some()
-            || self.may_merge
-                && !self.is_resting
-                && store.runs().has_merge_work()
-                && !(self.listing.is_outdated() && self.is_tight(store, backlog));
-        !can_go_on || self.pace.merges_allow(self.limits.sizes.piece)
+    pub fn merges_allow(&mut self, queued: PaceTime, store: &Store, backlog: usize) -> bool {
+        self.pace.merges_allow(queued, self.is_merging(store), self.room.table_bytes)
+            || self.merge.is_none() && self.listing.is_outdated() && self.is_tight(store, backlog)
     }
 
     fn is_tight(&self, store: &Store, backlog: usize) -> bool {
@@ -253,8 +265,8 @@ impl LayerFiles {
         (self.may_merge, self.wants_to_begin) = (true, false);
         self.room.note_written(bytes);
         let extra_runs = store.runs().count().saturating_sub(self.limits.easy_runs);
-        let tightness = self.room.tightness(self.owed(store, backlog));
-        self.pace.note_logged(entry_bytes, extra_runs, tightness, self.room.table_bytes);
+        let pressure = self.room.tightness(self.owed(store, backlog)).max(self.room.overgrowth());
+        self.pace.note_logged(entry_bytes, extra_runs, pressure);
     }
 }
 
@@ -428,7 +440,12 @@ impl LayerFiles {
             false => self.listing.unacked_inventories() < MOST_UNACKED,
         };
         let (file, place) = self.next_name(Lane::Merge, acked);
-        if has_room && let Some(job) = store.next_merge(keys, file, self.limits.sizes) {
+        // Most readers end well within a tick.
+        if self.largest_merge() < u64::MAX {
+            self.listing.look_at_readers();
+        }
+        let (sizes, largest) = (self.limits.sizes, self.largest_merge());
+        if has_room && let Some(job) = store.next_merge(keys, file, sizes, largest) {
             self.merge = Some(SegmentBuild::new(job, file, place));
             (self.serial, self.has_just_checked) = (self.serial.wrapping_add(1), false);
         }

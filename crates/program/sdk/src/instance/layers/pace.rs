@@ -1,16 +1,28 @@
 //! Slows writes that outrun spills or merges. Each then waits a little, where otherwise some would wait long.
 //!
-//! It reads no clock. Bytes that have been spilled or merged earn the right to log bytes.
+//! Bytes that have been spilled or merged earn the right to log bytes. Merges only keep the runs few and small,
+//! so no write waits for them until its call times out.
+
+use crate::TICK;
+use std::time::Duration;
 
 /// Just past the easy number of runs, each logged byte waits for this many merged ones. Each further run adds one.
 const LEAST_RATIO: f64 = 2.0;
-/// As the disk's spare room goes, this many more are added.
-const FULL_DISK_RATIO: f64 = 32.0;
-/// A large transaction waits for no more than this many tables' worth, so that it does not time out.
-const MOST_OWED_TABLES: usize = 16;
+/// As the pressure on the disk's room goes from 0 to 1, this many more are added.
+const FULL_PRESSURE_RATIO: f64 = 32.0;
+/// A write waits for merges for at most this share of its timeout.
+const PATIENCE_SHARE: u32 = 4;
+/// Merges pause between their steps, so this share of a table may be owed with no wait.
+const FREE_TABLE_SHARE: usize = 4;
+
+/// When a write was queued, in the ticks of a [`WritePace`].
+#[derive(Clone, Copy, Default)]
+pub(crate) struct PaceTime(u32);
 
 #[derive(Default)]
 pub(super) struct WritePace {
+    now: PaceTime,
+    patience: Duration,
     /// What the frozen tables had when the spill began, and how much it has written.
     to_spill: usize,
     spilled: usize,
@@ -21,6 +33,18 @@ pub(super) struct WritePace {
 }
 
 impl WritePace {
+    pub fn new(timeout: Duration) -> Self {
+        Self { patience: timeout / PATIENCE_SHARE, ..Self::default() }
+    }
+
+    pub fn now(&self) -> PaceTime {
+        self.now
+    }
+
+    pub fn tick(&mut self) {
+        self.now.0 = self.now.0.wrapping_add(1);
+    }
+
     pub fn begin_spill(&mut self, frozen_bytes: usize) {
         (self.to_spill, self.spilled, self.logged) = (frozen_bytes, 0, 0);
     }
@@ -39,12 +63,11 @@ impl WritePace {
         self.logged as f64 <= table_bytes as f64 * (1.0 + share) / 2.0
     }
 
-    pub fn note_logged(&mut self, bytes: usize, extra_runs: usize, tightness: f64, table: usize) {
+    pub fn note_logged(&mut self, bytes: usize, extra_runs: usize, pressure: f64) {
         self.logged += bytes;
-        if extra_runs > 0 || tightness > 0.0 {
-            let ratio = LEAST_RATIO + extra_runs as f64 + FULL_DISK_RATIO * tightness * tightness;
-            let owed = self.owed_merging + (bytes as f64 * ratio) as usize;
-            self.owed_merging = owed.min(MOST_OWED_TABLES.saturating_mul(table));
+        if extra_runs > 0 || pressure > 0.0 {
+            let ratio = LEAST_RATIO + extra_runs as f64 + FULL_PRESSURE_RATIO * pressure * pressure;
+            self.owed_merging += (bytes as f64 * ratio) as usize;
         } else {
             self.owed_merging = 0;
         }
@@ -54,8 +77,11 @@ impl WritePace {
         self.owed_merging = self.owed_merging.saturating_sub(bytes);
     }
 
-    /// Merges earn a piece at a time, so that much may be owed.
-    pub fn merges_allow(&self, piece: usize) -> bool {
-        self.owed_merging <= piece
+    /// Whether a write that was queued at that time may be logged. What it does not wait for is owed no longer.
+    pub fn merges_allow(&mut self, queued: PaceTime, has_work: bool, table_bytes: usize) -> bool {
+        if !has_work || TICK * self.now.0.wrapping_sub(queued.0) >= self.patience {
+            self.owed_merging = 0;
+        }
+        self.owed_merging <= table_bytes / FREE_TABLE_SHARE
     }
 }

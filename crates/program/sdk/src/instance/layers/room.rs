@@ -5,7 +5,7 @@
 
 use crate::SpillLimits;
 use crate::disk::News;
-use crate::segment::Runs;
+use crate::segment::{RunShares, Runs};
 
 /// A table takes at most this share of a small disk, or the reserve would take it all.
 const TABLES_A_DISK: u64 = 16;
@@ -15,6 +15,10 @@ const LEAST_TABLE_SHARE: usize = 32;
 const SPARE_SEGMENTS: u64 = 4;
 /// A deletion this short is taken on any disk. It is enough for the pages that deleting a few rows rewrites.
 const SHORT_DELETION_SHARE: u64 = 128;
+/// Writes are slowed in full once the upper runs are past due by this share of the base, and twice the easy tables.
+const MOST_EXCESS_SHARE: u64 = 6;
+/// Readers may keep this share of the volume in replaced segments. Then merges of more than that share wait.
+const READERS_SHARE: u64 = 32;
 
 pub(super) struct DiskRoom {
     limits: SpillLimits,
@@ -28,8 +32,9 @@ pub(super) struct DiskRoom {
     answered: u64,
     shows_removal: u64,
     has_warned: bool,
-    /// These three are of the runs. They take too long to find for each write.
+    /// These four are of the runs. They take too long to find for each write.
     pub stored: u64,
+    shares: RunShares,
     bytes_an_entry: u64,
     for_merges: u64,
     /// The table spills at this size.
@@ -48,6 +53,7 @@ impl DiskRoom {
             shows_removal: 0,
             has_warned: false,
             stored: 0,
+            shares: RunShares::default(),
             bytes_an_entry: 0,
             for_merges: 0,
             table_bytes: limits.table_bytes,
@@ -58,6 +64,7 @@ impl DiskRoom {
 
     pub fn note_runs(&mut self, runs: &Runs) {
         (self.stored, self.bytes_an_entry) = (runs.stored_bytes(), runs.bytes_an_entry());
+        self.shares = runs.shares();
         let segment = self.limits.sizes.segment_for(self.stored);
         self.for_merges = (runs.count() as u64 + SPARE_SEGMENTS) * segment;
         self.is_stale = true;
@@ -121,6 +128,22 @@ impl DiskRoom {
     /// From 0 while the disk is roomy, to 1 when nothing is spare. Above 0, everything is merged.
     pub fn tightness(&self, owed: usize) -> f64 {
         (1.0 - self.spare(owed) as f64 / self.roomy() as f64).max(0.0)
+    }
+
+    /// From 0 while merges keep the runs near the size of their data, to 1 when writes have left them far behind.
+    pub fn overgrowth(&self) -> f64 {
+        let slack = self.limits.easy_tables * self.table_bytes as u64;
+        let most = self.shares.base / MOST_EXCESS_SHARE + slack;
+        (self.shares.excess().saturating_sub(slack) as f64 / most as f64).min(1.0)
+    }
+
+    /// The largest merge that may go on while readers keep `held` bytes of replaced segments.
+    ///
+    /// A merge frees nothing that a reader holds, so beside a long one it would only make a second copy. But
+    /// readers that follow each other without end must not stop it for good.
+    pub fn largest_merge(&self, held: u64) -> u64 {
+        let most = (self.stored / READERS_SHARE).max(self.table_bytes as u64);
+        if held > most && self.overgrowth() < 1.0 { most } else { u64::MAX }
     }
 
     fn roomy(&self) -> u64 {

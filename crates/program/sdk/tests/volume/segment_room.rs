@@ -1,0 +1,108 @@
+//! How much of a roomy disk a volume with segments takes, and how long its writes wait to keep that low.
+
+use crate::rig::{OPTIONS, Rig};
+use crate::spills::{is_of_a_merge, spilling_rig};
+use tallyguard_sdk::{SpillLimits, TICK};
+
+const TABLE_BYTES: usize = 64 << 10;
+const VALUE_BYTES: usize = 2000;
+const KEYS: usize = 80 * TABLE_BYTES / VALUE_BYTES;
+const DATA: f64 = (KEYS * VALUE_BYTES) as f64;
+
+struct SpreadWriter {
+    rig: Rig,
+    owner: usize,
+    writes: usize,
+    /// The most that the files have taken, as a multiple of the data.
+    peak: f64,
+}
+
+impl SpreadWriter {
+    fn filled() -> Self {
+        let mut rig = spilling_rig(0);
+        rig.options.spills = SpillLimits { easy_runs: 20, ..SpillLimits::scaled_to(TABLE_BYTES) };
+        let owner = rig.boot(0).unwrap();
+        let mut writer = Self { rig, owner, writes: 0, peak: 0.0 };
+        (0..KEYS).for_each(|_| writer.write());
+        writer.rig.rest();
+        writer
+    }
+
+    fn next_key(&mut self) -> String {
+        self.writes += 1;
+        format!("{:05}", self.writes * 7919 % KEYS)
+    }
+
+    /// Merges get a turn only while it waits for them.
+    fn write(&mut self) {
+        let (key, rig) = (self.next_key(), &mut self.rig);
+        let ticket = rig.start_put(self.owner, &key, &"v".repeat(VALUE_BYTES));
+        while rig.instance(self.owner).outcome(&ticket).is_none() {
+            assert!(rig.step_where(|event| !is_of_a_merge(event)) || rig.step());
+        }
+        self.note_size();
+    }
+
+    fn note_size(&mut self) {
+        self.peak = self.peak.max(self.rig.disks[0].used() as f64 / DATA);
+    }
+
+    fn write_until_the_files_take(&mut self, multiple: f64) {
+        self.peak = 0.0;
+        while self.peak < multiple {
+            self.write();
+        }
+    }
+}
+
+#[test]
+fn updates_that_outrun_merges_leave_room_for_the_reserve_within_twice_the_data() {
+    let mut writer = SpreadWriter::filled();
+    (0..2 * KEYS).for_each(|_| writer.write());
+    assert!(writer.peak < 1.85, "{}", writer.peak);
+}
+
+#[test]
+fn no_merge_makes_a_second_copy_of_what_a_long_read_holds() {
+    let mut writer = SpreadWriter::filled();
+    writer.write_until_the_files_take(1.6);
+    let held = writer.rig.instance(writer.owner).hold_state().unwrap();
+    (0..KEYS / 20).for_each(|_| writer.write());
+    writer.rig.settle();
+    writer.note_size();
+    assert!(writer.peak < 1.85, "{}", writer.peak);
+
+    drop(held);
+    writer.rig.rest();
+    writer.peak = 0.0;
+    writer.note_size();
+    assert!(writer.peak < 1.4, "{}", writer.peak);
+}
+
+#[test]
+fn reads_that_follow_each_other_without_end_do_not_stop_merges() {
+    let mut writer = SpreadWriter::filled();
+    for _ in 0..40 {
+        let _held = writer.rig.instance(writer.owner).hold_state().unwrap();
+        (0..KEYS / 10).for_each(|_| writer.write());
+        writer.rig.instance(writer.owner).tick();
+    }
+    assert!(writer.peak < 2.6, "{}", writer.peak);
+}
+
+#[test]
+fn no_write_times_out_however_slow_merges_are_and_however_many_wait_before_it() {
+    let mut writer = SpreadWriter::filled();
+    writer.write_until_the_files_take(1.6);
+    let keys = Vec::from_iter((0..KEYS).map(|_| writer.next_key()));
+    let (rig, owner, value) = (&mut writer.rig, writer.owner, "v".repeat(VALUE_BYTES));
+    let last = keys.iter().fold(None, |_, key| Some(rig.start_put(owner, key, &value))).unwrap();
+    let mut ticks = 0;
+    while rig.instance(owner).outcome(&last).is_none() {
+        if !rig.step_where(|event| !is_of_a_merge(event)) {
+            rig.instance(owner).tick();
+            ticks += 1;
+        }
+    }
+    assert!(rig.wait(owner, last).is_ok() && ticks > 0 && TICK * ticks < OPTIONS.timeout / 2);
+}
