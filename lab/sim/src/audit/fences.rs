@@ -15,6 +15,8 @@ use tallyguard_sdk::{DiskOp, FileName};
 pub struct FenceWatch {
     /// The segments of its last check that the host had damaged by then. None before the first check.
     flawed: Option<BTreeSet<FileName>>,
+    /// How many it has begun since that check.
+    later_looks: u32,
     /// When its fence first reached a node. `flawed` then stands still.
     fenced_at: Option<Duration>,
     /// Whether its host kept the true files from it, in each of its last two looks since the fence. A refusal takes two.
@@ -25,7 +27,9 @@ impl World {
     /// Call it as the disk carries out `op`.
     pub fn note_check(&mut self, id: ProgramId, op: &DiskOp) {
         let (disk, watch) = (self.disk(id), self.audit.fences.entry(id).or_default());
+        watch.later_looks += u32::from(matches!(op, DiskOp::List { .. }));
         if let (DiskOp::CheckSegments { segments, .. }, None) = (op, watch.fenced_at) {
+            watch.later_looks = 0;
             let files = segments.iter().map(|listed| listed.file);
             watch.flawed = Some(files.filter(|it| disk.flaw(*it).flatten().is_some()).collect());
         }
@@ -47,8 +51,10 @@ impl World {
         // It had nothing to check.
         if needed.is_empty() {
             watch.flawed.get_or_insert_default();
-        }
-        if let Some(&file) = watch.flawed.iter().flatten().find(|file| needed.contains(file)) {
+        } else if watch.later_looks > 1 {
+            self.violate(format!("program {id} fenced, though its last two looks checked nothing"));
+        } else if let Some(&file) = watch.flawed.iter().flatten().find(|file| needed.contains(file))
+        {
             self.violate(format!("program {id} fenced, though {file} was damaged at its check"));
         }
     }

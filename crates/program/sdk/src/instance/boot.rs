@@ -103,6 +103,7 @@ impl DiskCheck {
             _ => {}
         }
         self.head = claimant.begin_check()?;
+        self.segments.iter_mut().for_each(SegmentCheck::begin_look);
         self.stage = CheckStage::Listing;
         Some(DiskOp::List { head: self.head.digest })
     }

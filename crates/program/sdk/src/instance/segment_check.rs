@@ -15,11 +15,18 @@ pub(super) struct SegmentCheck {
     sound: BTreeSet<FileName>,
     /// Those that it found missing, if each had been there a moment before and nothing else was wrong.
     vanished: Vec<FileName>,
+    /// The same, from the look before this one.
+    vanished_before: Vec<FileName>,
 }
 
 impl SegmentCheck {
     pub fn new(depth: SegmentDepth) -> Self {
-        Self { depth, segments: Vec::new(), sound: BTreeSet::new(), vanished: Vec::new() }
+        let (segments, sound, vanished, vanished_before) = Default::default();
+        Self { depth, segments, sound, vanished, vanished_before }
+    }
+
+    pub fn begin_look(&mut self) {
+        self.vanished_before = std::mem::take(&mut self.vanished);
     }
 
     pub fn hashes(&self) -> bool {
@@ -33,10 +40,10 @@ impl SegmentCheck {
         new.map(|it| it.length as usize).sum()
     }
 
-    /// Whether all that the last check lacked has been replaced in the state of this one, as a busy owner's merges
-    /// do. That check was then sound after all. It says so once.
-    pub fn vindicates_the_last(&mut self) -> bool {
-        let vanished = std::mem::take(&mut self.vanished);
+    /// Whether all that the last look lacked has been replaced in the state of this one, as a busy owner's merges
+    /// do. That look was then sound after all.
+    pub fn vindicates_the_last(&self) -> bool {
+        let vanished = &self.vanished_before;
         !vanished.is_empty() && self.segments.iter().all(|it| !vanished.contains(&it.file))
     }
 
