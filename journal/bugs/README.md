@@ -64,7 +64,7 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z36](Z36-sqlalchemys-floor-keeps-an-index-set-aside.md) | SQLAlchemy's `floor` keeps a sound index set aside. | open | |
 | [Z40](Z40-a-close-ended-on-a-replaced-log.md) | A close ended on a failed trim, before it looked for damage. | fixed | `an_owner_heals_its_files_before_it_acks_a_write_or_closes` |
 | [Z41](Z41-a-healing-removed-another-volumes-log.md) | A healing removed another volume's log. | fixed | `a_healing_destroys_no_file_of_a_volume_that_has_taken_its_emptied_directory` |
-| [Z42](Z42-a-healing-keeps-filling-a-shared-disk.md) | A healing keeps filling a shared disk. | open |  |
+| [Z42](Z42-a-healing-keeps-filling-a-shared-disk.md) | A healing keeps filling a shared disk. | fixed | `a_healing_that_has_filled_its_disk_writes_nothing_more_until_that_has_more_room` |
 | [Z43](Z43-a-dropped-write-ends-a-healing.md) | A dropped write ends a healing that waits for room. | open; only read |  |
 | [Z50](Z50-a-forgotten-include-lost-the-volume.md) | A forgotten `include` lost the volume. | fixed | `no_state_is_acked_on_damaged_bytes_of_a_log_that_its_draft_did_not_include` |
 | [Z51](Z51-the-reread-saw-pages-that-were-not-synced.md) | The reread was satisfied by pages that were not synced. | fixed | `bytes_that_another_has_put_back_after_the_sync_are_synced_again` |
@@ -86,7 +86,7 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z73](Z73-a-verifiers-volume-admitted-any-program-name.md) | A verifier's volume admitted a new program beyond ASCII. | fixed | `a_volume_that_a_verifier_created_admits_no_new_program_beyond_ascii` |
 | [Z74](Z74-a-recovery-takes-a-new-zone-beyond-ascii.md) | A recovery takes a new zone beyond ASCII. | open | |
 | [Z90](Z90-a-standby-opened-records-under-another-header.md) | A standby opened records under another header than the head covers. | fixed | `it_opens_no_record_under_another_header_than_the_head_covers` |
-| [Z91](Z91-inventories-use-up-the-room-for-deletions.md) | Inventories use up the room for deletions sooner. | open | |
+| [Z91](Z91-inventories-use-up-the-room-for-deletions.md) | Inventories use up the room for deletions sooner. | fixed | `launches_that_each_delete_a_key_take_no_more_room_than_one_would` |
 | [Z190](Z190-quick-spares-take-the-votes-of-a-sound-majority.md) | Quick spares take the votes of a sound majority. | fixed | two_quick_voters_and_a_spare_take_no_vote_from_the_majority |
 | [Z191](Z191-a-slow-voter-gets-no-permit-to-stop.md) | A slow voter gets no permit to stop. | open | |
 | [Z192](Z192-the-benchmark-passes-without-mending.md) | The benchmark can pass though copies do not mend, or standbys depose live owners. | fixed | `a_copy_that_is_never_mended_fails_the_run_with_no_bound` |
@@ -114,7 +114,7 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z165](Z165-clone-gave-a-mounted-program-a-user-namespace.md) | `clone` could give a mounted program a user namespace. | fixed | `the_program_has_only_its_pack_and_nothing_of_its_hosts` |
 | [Z166](Z166-a-full-mount-cannot-remove-files.md) | A mounted volume on a full disk cannot remove files. | open | |
 | [Z167](Z167-large-sql-on-a-full-disk.md) | On a full disk, a large `DELETE` is never taken, and a sort stays in memory. | open | |
-| [Z168](Z168-calls-time-out-on-a-nearly-full-disk.md) | Calls time out on a nearly full disk. | open | |
+| [Z168](Z168-calls-time-out-on-a-nearly-full-disk.md) | Calls time out on a nearly full disk. | fixed | `no_write_times_out_however_slow_merges_are_and_however_many_wait_before_it` |
 | [Z140](Z140-spares-undid-a-freeze.md) | Spares undid a freeze, so a volume booted old or empty, and the frozen copies were deleted. | fixed | `spares_do_not_vouch_for_a_head_that_the_homes_know_to_be_behind` |
 | [Z141](Z141-damaged-segments-were-counted.md) | `volume copies` counted segments that were damaged while their store was stopped. | fixed | `a_restart_doubts_exactly_the_segments_that_have_changed_since_they_were_hashed` |
 | [Z142](Z142-a-retired-volumes-standby-never-ended.md) | A retired volume's standby never ended. | fixed | `a_standby_ends_once_its_volume_is_retired` |

@@ -1,6 +1,6 @@
 # Inventories use up the room for deletions sooner
 
-Status: open
+Status: fixed
 Found by: a test of format 4 on a full disk
 
 **How it showed.** A volume filled a tmpfs of 12 MiB. Then each launch deleted one key of a few bytes, and was killed. Release 0.6 acked 248 such launches,
@@ -9,4 +9,15 @@ and format 4 acks 174. After that, in both, the volume boots, but even the delet
 **Cause.** No checkpoint fits, so each launch adds a log, whose inventory lists all those before it. From about the 90th a log takes two blocks, so
 the room that is kept for deletions ends before the limit of 256 files does.
 
-**A fix.** Keep about 2 MiB for deletions where the disk allows, or let an inventory stand on the one before it. The second changes the format.
+**Fix.** Once a checkpoint is overdue, a launch starts its log where a short one before it started, and repeats that one's entries. The format already allowed that. Launches then cost nothing by themselves:
+their deletions take the room that they would take in one launch.
+
+**What we did not choose.**
+
+- Keeping 2 MiB would only have moved the limit.
+- A small volume could own the room of its next checkpoint, as a large one owns its reserve. Only that would let it delete without end. But it would refuse growth at half of its disk, where release 0.6 goes on,
+  and each volume would take a second copy's room at all times.
+
+So the room for deletions is still finite for a volume that has not spilled, and the known issues say so.
+
+**Tests.** `launches_that_each_delete_a_key_take_no_more_room_than_one_would`, and one with crashes beside it.

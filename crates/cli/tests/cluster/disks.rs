@@ -220,6 +220,27 @@ fn a_paused_backup_keeps_all_of_its_file_and_so_its_room() {
 }
 
 #[test]
+fn a_healing_that_has_filled_its_disk_writes_nothing_more_until_that_has_more_room() {
+    let scratch = tempfile::tempdir().unwrap();
+    let Some(small) = SmallDisk::mount(&scratch.path().join("small"), 8) else { return };
+    fs::write(small.path.join("filler"), vec![0; 11 << 19]).unwrap();
+    let owner = Directory::new(Dir::at(&small.path).unwrap());
+    let file = FileName { counter: 1, kind: FileKind::Checkpoint };
+    let pieces_that_fit = || {
+        owner.perform(DiskOp::StartAfresh).unwrap();
+        owner.perform(DiskOp::Remove(vec![file])).unwrap();
+        let append = |piece: &u64| {
+            let (offset, bytes) = (piece << 20, vec![1; 1 << 20]);
+            owner.perform(DiskOp::Append { file, offset, bytes, ends: Ends::Nothing }).is_ok()
+        };
+        (0..4).take_while(append).count()
+    };
+    assert_eq!([pieces_that_fit(), pieces_that_fit()], [2, 0]);
+    small.make_room();
+    assert_eq!(pieces_that_fit(), 4);
+}
+
+#[test]
 fn files_that_a_killed_boot_left_in_doubt_need_no_room_for_a_copy() {
     let mesh = Dev::start(&["--nodes=3"]);
     let Some(small) = SmallDisk::mount(&mesh.scratch("small"), 4) else { return };

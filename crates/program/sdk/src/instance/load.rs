@@ -246,6 +246,7 @@ impl Loader {
                 self.read(ReadPurpose::Log(Cursor::new(file, reader), to))
             }
             Ok(Some((reader, _))) if from == self.replay.reached => {
+                self.replay.begin_log();
                 self.read(ReadPurpose::Log(Cursor::new(file, reader), to))
             }
             _ => Err(corrupt(file, "does not continue the files before it")),

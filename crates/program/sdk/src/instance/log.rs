@@ -8,6 +8,7 @@ use super::deletion::DeletingWrite;
 use super::layers::{InheritedLayers, LayerFiles};
 use super::ownership::{Course, Ownership};
 use super::replay::Source;
+use super::short_log::ShortLog;
 use super::survey::FileSurvey;
 use super::{Output, Outputs};
 use crate::changes::check_fits_memory;
@@ -29,7 +30,7 @@ use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::{Record, WINDOW};
 
-/// Each launch that deletes before a checkpoint adds a log, and a boot needs a descriptor for each.
+/// Launches that delete before a checkpoint add logs, and a boot needs a descriptor for each.
 const MOST_FILES_OF_DELETIONS: usize = 256;
 
 /// It takes some milliseconds to give memory back.
@@ -70,6 +71,8 @@ pub(super) struct Log {
     writer: Option<Box<RecordWriter>>,
     /// What the tip rests on, beside that log.
     listed: Vec<Listed>,
+    /// The last of those, until the first record is sealed.
+    short_log: Option<Box<ShortLog>>,
     /// The volume's own logs and checkpoints that the head needs or may need: never a successor's.
     files: Vec<FileName>,
     /// The volume's own that no head can ever need. They go before anything more is written.
@@ -112,8 +115,11 @@ pub(super) struct Log {
 }
 
 impl Log {
-    pub fn new(boot: &DiskCheck, claimed: &Record) -> Self {
-        let DiskCheck { loaded, findings, group, options, .. } = boot;
+    pub fn new(boot: &mut DiskCheck, claimed: &Record) -> Self {
+        // Segments and stores always leave room for a checkpoint.
+        let may_lack_room = boot.group.is_none() && !boot.loaded.store.runs().is_layered();
+        let short_log = boot.loaded.short_log.take().filter(|_| may_lack_room);
+        let DiskCheck { loaded, findings, group, options, .. } = &*boot;
         let (epoch, own_files, segments) = (claimed.epoch, &findings.own, loaded.segments());
         // In a directory with no state, they may be those of another volume that has just booted there.
         let stillborn = findings.stillborn.iter().filter(|_| !loaded.sources.is_empty());
@@ -152,6 +158,7 @@ impl Log {
             tip: claimed.digest,
             writer: None,
             listed: loaded.sources.iter().map(Source::listed).collect(),
+            short_log,
             files,
             dead,
             trims: loaded.trims().collect(),
@@ -440,10 +447,16 @@ impl Log {
     }
 
     fn seal(&mut self, batch: Batch, acked: u64, store: &Store) -> (Task, DiskOp) {
-        let Batch { first, last, block, unlogged, only_deletes, only_frees, .. } = batch;
+        let Batch { first, last, mut block, unlogged, only_deletes, only_frees, .. } = batch;
         (self.tip, self.is_reread) = (unlogged.unwrap_or(self.tip), false);
         let entry_bytes = block.plaintext().len();
         self.backlog_bytes -= entry_bytes;
+        // Its file stays until the next checkpoint or the next launch.
+        let is_plain = self.checkpoint.is_none() && unlogged.is_none();
+        if let Some(short) = self.short_log.take().filter(|_| is_plain) {
+            (self.tip, block) = (short.from, short.followed_by(&block));
+            self.listed.pop();
+        }
         self.tip_only_deletes = only_deletes;
         self.tip_may_fill_the_disk = only_frees || only_deletes && first == self.epoch + 1;
         let inventory = self.inventory_at(last, acked, store);

@@ -9,6 +9,7 @@ mod bare;
 mod channel;
 mod claimant;
 mod ownership;
+mod short_log;
 mod standby;
 mod stores;
 mod takeover;

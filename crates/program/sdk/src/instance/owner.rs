@@ -22,8 +22,8 @@ pub(super) struct ServingStore {
 }
 
 impl ServingStore {
-    pub fn new(boot: DiskCheck, claimed: &Record, out: &mut Outputs) -> Self {
-        let mut log = Log::new(&boot, claimed);
+    pub fn new(mut boot: DiskCheck, claimed: &Record, out: &mut Outputs) -> Self {
+        let mut log = Log::new(&mut boot, claimed);
         if boot.is_doubted {
             log.repair(out);
         }

@@ -1,6 +1,8 @@
 //! A state being rebuilt from a checkpoint's blocks and the records after it.
 
+use super::budget::has_loose_files;
 use super::checkpoint::MAX_SMALL_BYTES;
+use super::short_log::ShortLog;
 use crate::Fingerprint;
 use crate::disk::{BootFiles, DiskOp, FileKind, FileName};
 use crate::format::Keys;
@@ -36,6 +38,8 @@ pub(super) struct Loaded {
     pub end: Option<(Digest, Bookmark)>,
     /// How much the last check had to catch up on.
     pub new_bytes: usize,
+    /// The last source, if a checkpoint is overdue and the next log could take that one's place.
+    pub short_log: Option<Box<ShortLog>>,
 }
 
 #[derive(Clone, Copy)]
@@ -127,8 +131,17 @@ impl Replay {
         Self { loaded: Loaded { new_bytes: 0, ..loaded }, reached, ..Self::default() }
     }
 
+    /// Call it before a log's first record.
+    pub fn begin_log(&mut self) {
+        let is_overdue = has_loose_files(self.loaded.sources.len());
+        self.loaded.short_log = is_overdue.then(|| ShortLog::starting_from(self.reached));
+    }
+
     pub fn apply(&mut self, log: FileName, record: &OpenedRecord) {
         self.reached = record.digest;
+        // No other log can vouch for the checkpoint that this one starts from.
+        let short_log = self.loaded.short_log.take().filter(|_| record.checkpoint_hash.is_none());
+        self.loaded.short_log = short_log.and_then(|it| it.with(record.entries));
         // Each later inventory of the log lists the checkpoint again.
         if let Some(recorded) = record.checkpoint_hash
             && self.unproven.take_if(|hash| *hash == recorded).is_none()

@@ -10,6 +10,8 @@ pub(super) struct DamageReport {
     untold: Option<io::Error>,
     is_healing: bool,
     lacks_room: bool,
+    /// The longest that this healing's checkpoint has tried to be, when it filled the disk.
+    least_room: u64,
 }
 
 impl DamageReport {
@@ -54,8 +56,18 @@ impl DamageReport {
         }
     }
 
+    pub fn note_overflow(&mut self, length: u64) {
+        self.least_room = if self.is_healing { self.least_room.max(length) } else { 0 };
+    }
+
+    /// An attempt that is sure to fail would only take the last room from others for a moment. The disk's word
+    /// alone would not do, since it may take more than it says.
+    pub fn is_worth_trying(&self, room: impl FnOnce() -> u64) -> bool {
+        self.least_room == 0 || room() >= self.least_room
+    }
+
     pub fn note_end(&mut self) {
-        (self.is_healing, self.lacks_room) = (false, false);
+        (self.is_healing, self.lacks_room, self.least_room) = (false, false, 0);
         tell_host_before_exit("the volume has healed");
     }
 }

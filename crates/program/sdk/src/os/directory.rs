@@ -84,6 +84,16 @@ impl Directory {
             DiskOp::CheckSegments { segments, depth } => {
                 return self.segments().hashes.check(&self.dir, &segments, depth);
             }
+            DiskOp::Append { file, offset, bytes, .. } if file.kind == FileKind::Checkpoint => {
+                if offset == 0 && !self.report().is_worth_trying(|| self.room()) {
+                    return Err(about(file)(ErrorKind::StorageFull.into()));
+                }
+                let appended = self.append_and_check(file, offset, &bytes);
+                if appended.as_ref().is_err_and(is_full) {
+                    self.report().note_overflow(offset + bytes.len() as u64);
+                }
+                return appended;
+            }
             DiskOp::Append { file, offset, bytes, .. } => {
                 return self.append_and_check(file, offset, &bytes);
             }

@@ -25,6 +25,7 @@ mod scans;
 mod segment_room;
 mod sharing;
 mod shedding;
+mod short_logs;
 mod space;
 mod spills;
 mod standbys;
