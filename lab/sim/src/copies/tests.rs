@@ -146,6 +146,21 @@ fn a_standby_acks_within_two_seconds_of_a_hosts_death() {
 }
 
 #[test]
+fn a_standby_acks_within_two_seconds_of_a_zones_death_in_a_group_of_any_size() {
+    for (hosts, seed) in (3..=6).flat_map(|hosts| FEW_SEEDS.map(move |seed| (hosts, seed))) {
+        let plan = |rng: &mut SeededRng| CopiesPlan { hosts, ..well(rng) };
+        let (_, outcome) = run_with(seed, plan, |world| {
+            let (owner, host) = world.serve()?;
+            for lost in (0..hosts).filter(|it| it % 3 == host % 3) {
+                world.cut_power(lost, world.now + ms(4000));
+            }
+            world.expect_one_takeover(owner, ms(2000))
+        });
+        assert_eq!(outcome, Ok(()), "seed {seed}, with {hosts} hosts");
+    }
+}
+
+#[test]
 fn a_standby_acks_within_two_seconds_of_a_programs_death() {
     holds(|world| {
         let (owner, _) = world.serve()?;

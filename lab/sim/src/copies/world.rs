@@ -101,8 +101,8 @@ pub struct CopiesWorld {
 
 /// Signing takes longer than a seed, so there is one volume for each size of group.
 fn volume_on(hosts: usize) -> CopiedVolume {
-    static VOLUMES: LazyLock<[CopiedVolume; 2]> = LazyLock::new(|| {
-        [3, 6].map(|hosts| {
+    static VOLUMES: LazyLock<[CopiedVolume; 4]> = LazyLock::new(|| {
+        [3, 4, 5, 6].map(|hosts| {
             let cell = CellRef { route: Route([1; 8]), id: CellId([1; 32]) };
             let manifest = Testbed::program_manifest(keys::rules(0, 3, 0).origin(), cell, "copied");
             let group = TESTBED.group(1, &Vec::from_iter(0..hosts));
@@ -110,7 +110,7 @@ fn volume_on(hosts: usize) -> CopiedVolume {
             CopiedVolume::verify(&signed, &TESTBED.authority).expect("the testbed signed it")
         })
     });
-    VOLUMES[hosts / 6].clone()
+    VOLUMES[hosts - 3].clone()
 }
 
 impl CopiesWorld {

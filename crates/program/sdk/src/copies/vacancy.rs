@@ -1,9 +1,10 @@
 //! A standby's count of the stores that call the owner's epoch vacant.
 //!
 //! It takes most of the group. An owner that can write reaches two zones, but those may be only two of six
-//! stores, and then two other zones' word would have the volume change hands for ever.
+//! stores, and then two other zones' word would have the volume change hands for ever. All the stores of two
+//! zones will do too, since that owner cannot write. Otherwise a zone with half of the group could not be lost.
 
-use super::links::{CopiesOutput, GroupLinks, StoreLinkId};
+use super::links::{CopiesOutput, GroupLinks, StoreLinkId, StoreSet};
 use crate::instance::StoresWord;
 use tallyguard_copies::{ToStore, Vacancy};
 use tallyguard_protocol::planted::Bug;
@@ -34,8 +35,12 @@ impl VacancyCount {
             false => links.members.len() / 2 + 1,
             true => 1,
         };
-        let votes = || self.votes.iter().flatten().copied();
-        let vacant = votes().find(|&epoch| votes().filter(|it| *it == epoch).count() >= needed);
+        let is_vacant = |epoch: &u64| {
+            let has_voted = |store: &u8| self.votes[usize::from(*store)] == Some(*epoch);
+            let voters: StoreSet = links.all().iter().filter(has_voted).collect();
+            voters.iter().count() >= needed || !links.span_two_zones(links.all().without(voters))
+        };
+        let vacant = self.votes.iter().flatten().copied().find(is_vacant);
         if std::mem::replace(&mut self.told, vacant) != vacant {
             let word = vacant.map_or(StoresWord::Occupied, |epoch| StoresWord::Vacant { epoch });
             links.outputs.push_back(CopiesOutput::Word(word));
