@@ -124,6 +124,7 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z146](Z146-stray-files-stop-a-stores-mending.md) | Stray files stop one store's mending. | partly fixed | `a_stray_log_does_not_hide_the_head` |
 | [Z147](Z147-a-lost-record-is-not-counted.md) | `volume copies --fewer-than` omits a volume whose record a recovery has lost. | open | |
 | [Z270](Z270-a-group-of-four-outlived-no-zone.md) | In a group of four hosts, no standby took over when the larger zone was lost. | fixed | `a_standby_acks_within_two_seconds_of_a_zones_death_in_a_group_of_any_size` |
+| [Z272](Z272-a-revoked-owner-keeps-its-standbys-out.md) | An idle owner on a revoked host keeps its standbys out. | open | |
 | [Z180](Z180-a-launch-that-only-reads-leaves-the-old-group-in-power.md) | After drains with no write, dropped hosts can still get a write acked, and lose the volume. | fixed, but for an empty volume | a_launch_that_only_reads_shuts_out_the_older_manifests |
 | [Z181](Z181-the-count-ignores-the-owners-group.md) | `safe-to-stop` says safe, and the writes of an owner with an old manifest then stop. | open | |
 | [Z182](Z182-a-merge-gives-a-volume-a-group-that-lacks-it.md) | A merge gives a volume a group that has none of its files, or lowers its space. | open | |
