@@ -3,7 +3,7 @@
 use crate::DirShelf;
 use crate::metrics::StoreMetrics;
 use crate::shell::StoreShell;
-use crate::workers::{ShellMail, WorkerNews};
+use crate::workers::{DiskUser, ShellMail, WorkerNews};
 use std::io::{self, BufRead, Read};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -92,12 +92,12 @@ fn run<S: Shelf + Send + Sync + 'static>(
         periods: StorePeriods::default(),
     };
     tracing::info!(listen = %settings.listen, directory = ?dir.path(), core.capacity, "the store has started");
-    let shelf = Arc::new(wrap(DirShelf::new(dir.clone())));
-    let shell = StoreShell::new(credentials, &settings, core, listener, shelf, metrics)?;
+    let disk = DiskUser::new(wrap(DirShelf::new(dir.clone())), metrics.clone());
+    let shell = StoreShell::new(credentials, &settings, core, listener, &disk, metrics)?;
     let (mail, more_mail) = (shell.mail(), shell.mail());
     tallyguard_io::spawn("directory", move || watch_directory(&dir, &mail))?;
     tallyguard_io::spawn("addresses", move || read_addresses(&more_mail))?;
-    Ok(shell.run()?)
+    Ok(crate::crew::run(shell, disk)?)
 }
 
 /// The store can make no directory in place of its own, so its host must start it again.

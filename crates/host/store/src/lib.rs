@@ -1,11 +1,12 @@
 //! A store's process: the sockets, directory, threads and metrics round `tallyguard-store-core`.
 //!
-//! One thread runs the core and every socket, and never waits for a disk or a handshake. So a slow disk holds
-//! up no beat and no other link. Reads and writes have a pool of threads each, so a read waits for no sync.
+//! One thread at a time runs the core and every socket, and waits for no disk or handshake meanwhile. So a slow
+//! disk holds up no beat and no other link. Reads and writes have a pool of threads each, so a read waits for no sync.
 #![forbid(unsafe_code)]
 #![warn(missing_docs)]
 
 mod agent_link;
+mod crew;
 mod dir_shelf;
 mod launch;
 mod links;

@@ -1,13 +1,15 @@
-//! The thread that runs the core and every socket.
+//! The core and every socket. One of [the crew](crate::crew) at a time runs them.
 
 use crate::agent_link::AgentLink;
 use crate::links::{FarEnd, LinkTable};
 use crate::metrics::StoreMetrics;
-use crate::workers::{ShellMail, StoreWorkers, WorkerNews};
+use crate::workers::{DiskUser, ShellMail, StoreWorkers, WorkerNews};
 use mio::net::TcpListener;
-use mio::{Events, Interest, Poll, Token};
-use std::convert::Infallible;
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Registry, Token};
+use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags};
 use std::io::{self, ErrorKind};
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tallyguard_copies::{FromStore, StoreMessage, ToStore};
@@ -17,11 +19,14 @@ use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::store_link::{LinkError, LinkPeer, StoreLink};
 use tallyguard_protocol::store_settings::{StoreAddresses, StoreSettings};
 use tallyguard_protocol::token::Credentials;
-use tallyguard_store_core::{CoreSettings, LinkNumber, Shelf, StoreCore, StoreInput, StoreOutput};
+use tallyguard_store_core::{
+    CoreSettings, JobTicket, LinkNumber, ShelfJob, ShelfReply, StoreCore, StoreInput, StoreOutput,
+};
 
 const LISTENER: Token = Token(0);
 const MAIL: Token = Token(1);
-const AGENT: Token = Token(2);
+const ALARM: Token = Token(2);
+const AGENT: Token = Token(3);
 /// What one link may bring in a turn, before the others have theirs.
 const READ_SIZE: usize = 256 << 10;
 const ACCEPTS_IN_A_TURN: usize = 16;
@@ -35,6 +40,13 @@ pub(crate) struct StoreShell {
     addresses: StoreAddresses,
     signer_floor: u32,
     poll: Poll,
+    /// None only during a poll.
+    events: Option<Events>,
+    alarm: OwnedFd,
+    /// When that rings, unless it has.
+    alarm_at: Option<Duration>,
+    /// The latest job. It goes to a pool as soon as the thread has anything else to do.
+    kept_job: Option<ShelfJob>,
     listener: TcpListener,
     may_accept: bool,
     links: LinkTable,
@@ -63,7 +75,7 @@ impl StoreShell {
         settings: &StoreSettings,
         core: CoreSettings,
         listener: std::net::TcpListener,
-        shelf: Arc<dyn Shelf + Send + Sync>,
+        disk: &DiskUser,
         metrics: Arc<StoreMetrics>,
     ) -> io::Result<Self> {
         let (poll, credentials) = (Poll::new()?, Arc::new(credentials));
@@ -71,20 +83,26 @@ impl StoreShell {
         let mut listener = TcpListener::from_std(listener);
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
         let mail = ShellMail::new(poll.registry(), MAIL)?;
+        let alarm = time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+        poll.registry().register(&mut SourceFd(&alarm.as_raw_fd()), ALARM, Interest::READABLE)?;
         let reader = HeadReader::new(credentials.clone(), &Secret::random());
         let mut core = StoreCore::new(core, Duration::ZERO);
         core.set_signer_serial(credentials.identity().signer_serial);
-        Ok(Self {
+        let mut shell = Self {
             core,
             credentials,
             addresses: settings.stores.clone(),
             signer_floor: settings.signer_floor,
             poll,
+            events: Some(Events::with_capacity(MAX_EVENTS)),
+            alarm,
+            alarm_at: None,
+            kept_job: None,
             listener,
             may_accept: true,
             links: LinkTable::new(AGENT),
             agent: AgentLink::new(reader, settings.agent, AGENT),
-            workers: StoreWorkers::start(shelf, &mail, &metrics)?,
+            workers: StoreWorkers::start(disk, &mail)?,
             mail,
             metrics,
             buffer: vec![0; READ_SIZE].into(),
@@ -92,33 +110,73 @@ impl StoreShell {
             now: Duration::ZERO,
             housekeeping_at: Duration::ZERO,
             warnings: RateLimit::new(10 * WARNING_INTERVAL, Instant::now()),
-        })
+        };
+        shell.give(StoreInput::Tick);
+        shell.rest(false).map(|_| shell)
     }
 
     pub fn mail(&self) -> ShellMail {
         self.mail.clone()
     }
 
-    pub fn run(mut self) -> io::Result<Infallible> {
-        let mut events = Events::with_capacity(MAX_EVENTS);
-        self.give(StoreInput::Tick);
+    /// It is readable whenever [`Self::poll`] has something to do.
+    pub fn registry(&self) -> &Registry {
+        self.poll.registry()
+    }
+
+    /// Takes in all that has come. If the caller `may_leave`, it can be given a job to run and [finish](Self::finish).
+    pub fn poll(&mut self, may_leave: bool) -> io::Result<Option<ShelfJob>> {
+        let mut events = self.events.take().expect("a failed poll ends the store");
         loop {
             // Only a poll that began after this moment can show that nothing had come by then.
             let polled_at = self.started.elapsed();
-            let wake_at = [self.core.wake_at(), self.agent.wake_at()].into_iter().flatten();
-            let timeout = match self.may_accept || !self.links.ready.is_empty() {
-                true => Duration::ZERO,
-                false => {
-                    wake_at.fold(self.housekeeping_at, Duration::min).saturating_sub(polled_at)
-                }
-            };
-            match self.poll.poll(&mut events, Some(timeout)) {
+            match self.poll.poll(&mut events, Some(Duration::ZERO)) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 outcome => outcome?,
             }
             self.now = self.started.elapsed();
             events.iter().for_each(|event| self.note(event));
+            self.events = Some(events);
             self.turn(polled_at)?;
+            return self.rest(may_leave);
+        }
+    }
+
+    pub fn finish(
+        &mut self,
+        ticket: JobTicket,
+        result: io::Result<ShelfReply>,
+        may_leave: bool,
+    ) -> io::Result<Option<ShelfJob>> {
+        self.now = self.started.elapsed();
+        self.give(StoreInput::Disk { ticket, result });
+        self.flush();
+        self.agent.send(self.poll.registry(), self.now);
+        self.rest(may_leave)
+    }
+
+    /// Sets the alarm for whatever is left to do.
+    fn rest(&mut self, may_leave: bool) -> io::Result<Option<ShelfJob>> {
+        let has_more = self.may_accept || !self.links.ready.is_empty();
+        let times = [self.core.wake_at(), self.agent.wake_at(), has_more.then_some(self.now)];
+        let wake_at = times.into_iter().flatten().fold(self.housekeeping_at, Duration::min);
+        if self.alarm_at.is_none_or(|at| wake_at < at) {
+            self.alarm_at = Some(wake_at);
+            // No time at all would turn it off.
+            let wait = wake_at.saturating_sub(self.started.elapsed()).max(Duration::from_nanos(1));
+            let it_value = wait.try_into().expect("housekeeping comes soon");
+            let once = Itimerspec { it_value, it_interval: Default::default() };
+            time::timerfd_settime(&self.alarm, TimerfdTimerFlags::empty(), &once)?;
+        }
+        if !may_leave {
+            self.pass_job_on();
+        }
+        Ok(self.kept_job.take())
+    }
+
+    fn pass_job_on(&mut self) {
+        if let Some(job) = self.kept_job.take() {
+            self.workers.use_disk(job);
         }
     }
 
@@ -126,6 +184,7 @@ impl StoreShell {
         match event.token() {
             LISTENER => self.may_accept = true,
             MAIL => {}
+            ALARM => self.alarm_at = None,
             AGENT => self.agent.note(event),
             token => {
                 let Some(link) = self.links.get(token) else { return };
@@ -150,6 +209,7 @@ impl StoreShell {
         // Receipts leave before anything else takes the thread's time.
         self.flush();
         for token in std::mem::take(&mut self.links.ready) {
+            self.pass_job_on();
             if self.hear(token).is_none() {
                 self.drop_link(token);
             }
@@ -333,7 +393,10 @@ impl StoreShell {
             StoreOutput::ReadHead { volume, ticket } => {
                 self.agent.reader.ask(&volume, ticket, self.now)
             }
-            StoreOutput::Disk(job) => self.workers.use_disk(job),
+            StoreOutput::Disk(job) => {
+                self.pass_job_on();
+                self.kept_job = Some(job);
+            }
         }
     }
 

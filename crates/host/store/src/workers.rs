@@ -47,6 +47,29 @@ impl ShellMail {
     }
 }
 
+/// Runs a job on the calling thread.
+#[derive(Clone)]
+pub(crate) struct DiskUser {
+    shelf: Arc<dyn Shelf + Send + Sync>,
+    metrics: Arc<StoreMetrics>,
+}
+
+impl DiskUser {
+    pub fn new(shelf: impl Shelf + Send + Sync + 'static, metrics: Arc<StoreMetrics>) -> Self {
+        Self { shelf: Arc::new(shelf), metrics }
+    }
+
+    pub fn run(&self, ShelfJob { ticket, op }: ShelfJob) -> (JobTicket, io::Result<ShelfReply>) {
+        let started = self.metrics.begin_job(Instant::now());
+        let result = self.shelf.run(&op);
+        self.metrics.end_job(started, op.syncs() > 0);
+        if let (Err(error), ShelfOp::On(volume, _)) = (&result, &op) {
+            tracing::warn!(%volume, %error, "the store's disk has failed an operation");
+        }
+        (ticket, result)
+    }
+}
+
 pub(crate) struct StoreWorkers {
     writers: mpsc::Sender<ShelfJob>,
     readers: mpsc::Sender<ShelfJob>,
@@ -54,20 +77,10 @@ pub(crate) struct StoreWorkers {
 }
 
 impl StoreWorkers {
-    pub fn start(
-        shelf: Arc<dyn Shelf + Send + Sync>,
-        mail: &ShellMail,
-        metrics: &Arc<StoreMetrics>,
-    ) -> io::Result<Self> {
-        let (disk_mail, metrics) = (mail.clone(), metrics.clone());
+    pub fn start(disk: &DiskUser, mail: &ShellMail) -> io::Result<Self> {
+        let (disk, disk_mail) = (disk.clone(), mail.clone());
         let use_disk = move |jobs: &mut dyn Iterator<Item = ShelfJob>| {
-            for ShelfJob { ticket, op } in jobs {
-                let started = metrics.begin_job(Instant::now());
-                let result = shelf.run(&op);
-                metrics.end_job(started, op.syncs() > 0);
-                if let (Err(error), ShelfOp::On(volume, _)) = (&result, &op) {
-                    tracing::warn!(%volume, %error, "the store's disk has failed an operation");
-                }
+            for (ticket, result) in jobs.map(|job| disk.run(job)) {
                 disk_mail.post(WorkerNews::Disk(ticket, result));
             }
         };
