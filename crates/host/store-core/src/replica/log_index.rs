@@ -91,8 +91,11 @@ impl LogIndex {
     }
 
     pub fn find(&self, digest: Digest) -> Option<Needs> {
-        let at = self.records.binary_search_by_key(&counter_of(digest), |it| counter_of(it.digest));
-        let record = Some(&self.records[at.ok()?]).filter(|it| it.digest == digest)?;
+        let (counter, key) = (counter_of(digest), |it: &IndexedRecord| counter_of(it.digest));
+        // Each write asks for the last record and the one before it, and a search would miss the cache at every step.
+        let recent = self.records.iter().rev().take(2).find(|it| key(it) == counter);
+        let search = || self.records.get(self.records.binary_search_by_key(&counter, key).ok()?);
+        let record = recent.or_else(search).filter(|it| it.digest == digest)?;
         let log = Listed { file: self.log, length: record.end, hash: Hash(digest.0) };
         Some(Needs { log: Some(log), inventory: record.inventory.clone() })
     }

@@ -117,8 +117,7 @@ impl StoreCore {
             }
             self.destroyed.extend(volume.is_destroyed().then_some(id));
             self.volumes.remove(&id);
-        } else if wake_at < volume.wake_at {
-            // A later time is found at the earlier one, so that a write moves no timer.
+        } else if wake_at != volume.wake_at {
             self.wakes.remove(&(volume.wake_at, id));
             self.wakes.insert((wake_at, id));
             volume.wake_at = wake_at;
