@@ -32,6 +32,8 @@ const SURVIVING_GATEWAYS: usize = 2;
 /// An agent holds three gateways, and a few more while some fail or it looks for the nearest.
 const LINKS_OF_AN_AGENT: usize = 6;
 const RATE_OF_A_THREAD: f64 = 20_000.0;
+/// What a write costs its thread with three stores and their share of the beats, against one with none.
+const COST_WITH_COPIES: f64 = 5.0;
 const PROGRAMS_OF_A_THREAD: usize = 2_500;
 /// Files that the process needs besides those of its hosts and programs.
 const SPARE_FILES: usize = 256;
@@ -224,8 +226,8 @@ impl Options {
     }
 
     pub(crate) fn threads(&self, workload: &Workload, cores: usize) -> usize {
-        let for_rate = (workload.peak_rate() * workload.fleet.copies as f64 / RATE_OF_A_THREAD)
-            .ceil() as usize;
+        let cost = if workload.has_copies() { COST_WITH_COPIES } else { 1.0 };
+        let for_rate = (workload.peak_rate() * cost / RATE_OF_A_THREAD).ceil() as usize;
         let needed = for_rate
             .max((workload.fleet.programs * workload.fleet.copies).div_ceil(PROGRAMS_OF_A_THREAD));
         // Alone on a machine, the fleet loses nothing by spreading out.

@@ -99,8 +99,13 @@ fn prepare_and_play(plan: &Plan, options: &Options) -> Result<Results> {
 fn cost_of(share: f64, workload: &Workload, host_disk: HostDisk) -> f64 {
     const SYNC_S: f64 = 0.0004;
     const UNSHARED: f64 = 0.15;
+    /// An idle volume's beats cost as much as so many writes a second.
+    const BEATS: f64 = 3.0;
+    let idle =
+        if workload.has_copies() { BEATS / workload.traffic.writes_per_s.max(1.0) } else { 0.0 };
     let together = 1.0 + share * workload.traffic.writes_per_s * SYNC_S;
-    share * if host_disk == HostDisk::None { 1.0 } else { UNSHARED + (1.0 - UNSHARED) / together }
+    idle + share
+        * if host_disk == HostDisk::None { 1.0 } else { UNSHARED + (1.0 - UNSHARED) / together }
 }
 
 /// Measures the baseline too, while the machine is still idle.

@@ -3,6 +3,7 @@
 //! The fleet carries the stores' own links and runs their disks and timers. Its user carries the callers'
 //! messages and answers for the mesh. The same seed and calls give the same run.
 
+use crate::interface::DiskTask;
 use crate::{
     CoreSettings, LinkNumber, MemoryShelf, Shelf, ShelfJob, StoreCore, StoreInput, StoreOutput,
 };
@@ -48,6 +49,8 @@ pub struct StoreFleet {
     by_machine: BTreeMap<PublicKey, usize>,
     /// In the order of their times, and then of their making.
     events: BTreeMap<(Duration, u64), (usize, FleetEvent)>,
+    /// The same for what no write waits for, if the user paces that.
+    chores: Option<BTreeMap<(Duration, u64), (usize, FleetEvent)>>,
     last_number: u64,
     cuts: BTreeSet<(usize, usize)>,
     outputs: VecDeque<FleetOutput>,
@@ -77,6 +80,18 @@ enum FleetEvent {
     OnDialled(usize, LinkNumber, StoreInput),
 }
 
+impl FleetEvent {
+    fn is_a_chore(&self) -> bool {
+        match self {
+            Self::Tick => false,
+            Self::Job(job) => {
+                !matches!(job.ticket.0, Some((_, DiskTask::Append(_) | DiskTask::Name(_))))
+            }
+            Self::Input(_) | Self::OnDialled(..) => true,
+        }
+    }
+}
+
 impl StoreFleet {
     /// It has no stores yet.
     pub fn new(delays: FleetDelays, seed: u64) -> Self {
@@ -86,6 +101,24 @@ impl StoreFleet {
     /// Leaves it to the user to time each disk job, through [`Self::next_job`].
     pub fn with_timed_disks(self) -> Self {
         Self { untimed_jobs: Some(VecDeque::new()), ..self }
+    }
+
+    /// Leaves it to the user to do the stores' mending, loading and talk among themselves, through [`Self::do_chore`].
+    pub fn with_paced_chores(self) -> Self {
+        Self { chores: Some(BTreeMap::new()), ..self }
+    }
+
+    /// When the next chore is due.
+    pub fn chore_at(&self) -> Option<Duration> {
+        self.chores.as_ref()?.first_key_value().map(|((at, _), _)| *at)
+    }
+
+    /// Does one chore, and says whether any was due.
+    pub fn do_chore(&mut self, now: Duration) -> bool {
+        self.run_until(now);
+        let first = self.chores.as_mut().and_then(BTreeMap::first_entry);
+        let due = first.filter(|it| it.key().0 <= now).map(|it| it.remove_entry());
+        due.map(|((at, _), (store, event))| self.happen(at, store, event)).is_some()
     }
 
     /// A store's job. Give it to [`Self::finish_job_at`] before that store is killed.
@@ -130,7 +163,9 @@ impl StoreFleet {
     /// Cuts a store's power. Each outstanding job is either lost or torn, and its links are closed.
     pub fn kill(&mut self, now: Duration, store: usize) {
         self.run_until(now);
-        for (_, (_, event)) in Vec::from_iter(self.events.extract_if(.., |_, it| it.0 == store)) {
+        let queues = std::iter::once(&mut self.events).chain(&mut self.chores);
+        let pending = queues.flat_map(|queue| queue.extract_if(.., |_, it| it.0 == store));
+        for (_, (_, event)) in Vec::from_iter(pending) {
             if let FleetEvent::Job(job) = event
                 && self.draw().is_multiple_of(2)
             {
@@ -230,33 +265,35 @@ impl StoreFleet {
         while let Some(entry) = self.events.first_entry().filter(|it| it.key().0 <= now) {
             let ((at, _), (store, event)) = entry.remove_entry();
             self.now = self.now.max(at);
-            let host = &mut self.stores[store];
-            match event {
-                FleetEvent::Tick if host.tick_at == at => {
-                    host.tick_at = Duration::MAX;
-                    self.give(store, StoreInput::Tick);
-                }
-                FleetEvent::Job(_) if host.stalled_until > at => {
-                    let until = host.stalled_until;
-                    self.schedule(until, store, event);
-                }
-                FleetEvent::Job(ShelfJob { ticket, op }) => {
-                    let result = host.shelf.run(&op);
-                    self.give(store, StoreInput::Disk { ticket, result });
-                }
-                FleetEvent::Input(input) => self.give(store, input),
-                FleetEvent::OnDialled(peer, link, input)
-                    if host.dialled.get(&peer) == Some(&link) =>
-                {
-                    if matches!(input, StoreInput::PeerDown(_)) {
-                        host.dialled.remove(&peer);
-                    }
-                    self.give(store, input);
-                }
-                FleetEvent::Tick | FleetEvent::OnDialled(..) => {}
-            }
+            self.happen(at, store, event);
         }
         self.now = self.now.max(now);
+    }
+
+    fn happen(&mut self, at: Duration, store: usize, event: FleetEvent) {
+        let host = &mut self.stores[store];
+        match event {
+            FleetEvent::Tick if host.tick_at == at => {
+                host.tick_at = Duration::MAX;
+                self.give(store, StoreInput::Tick);
+            }
+            FleetEvent::Job(_) if host.stalled_until > at => {
+                let until = host.stalled_until;
+                self.schedule(until, store, event);
+            }
+            FleetEvent::Job(ShelfJob { ticket, op }) => {
+                let result = host.shelf.run(&op);
+                self.give(store, StoreInput::Disk { ticket, result });
+            }
+            FleetEvent::Input(input) => self.give(store, input),
+            FleetEvent::OnDialled(peer, link, input) if host.dialled.get(&peer) == Some(&link) => {
+                if matches!(input, StoreInput::PeerDown(_)) {
+                    host.dialled.remove(&peer);
+                }
+                self.give(store, input);
+            }
+            FleetEvent::Tick | FleetEvent::OnDialled(..) => {}
+        }
     }
 
     fn number(&mut self) -> u64 {
@@ -272,7 +309,8 @@ impl StoreFleet {
 
     fn schedule(&mut self, at: Duration, store: usize, event: FleetEvent) {
         let number = self.number();
-        self.events.insert((at, number), (store, event));
+        let queue = self.chores.as_mut().filter(|_| event.is_a_chore()).unwrap_or(&mut self.events);
+        queue.insert((at, number), (store, event));
     }
 
     fn send(&mut self, from: usize, to: usize, event: FleetEvent) {

@@ -223,7 +223,10 @@ impl Program {
         if self.is_unharmed && intent.is_write {
             cx.score.record_unharmed(intent, fate, cx.now);
         }
-        if let Some(timing) = self.timing.filter(|_| fate == Fate::Acked && intent.is_write) {
+        // The wait for a takeover would hide all else.
+        let is_timed =
+            fate == Fate::Acked && intent.is_write && (self.is_unharmed || self.homes.is_none());
+        if let Some(timing) = self.timing.filter(|_| is_timed) {
             cx.score.record_timing(intent, timing, cx.now);
         }
     }

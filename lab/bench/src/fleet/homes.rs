@@ -17,7 +17,7 @@ use std::time::Duration;
 use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::group::COPIES;
 use tallyguard_protocol::ids::Digest;
-use tallyguard_sdk::copies::{BEAT_INTERVAL, ToStore};
+use tallyguard_sdk::copies::ToStore;
 
 /// A supervisor waits this long before it starts an instance that has ended.
 const RESTART_PAUSE: Duration = Duration::from_secs(1);
@@ -153,7 +153,13 @@ impl Program {
             (LinkEvent::Send(_, ToStore::Ask { head }), _) => homes.head = Some(*head),
             (LinkEvent::Send(_, ToStore::Beat { acked }), Life::Open(_)) => {
                 homes.head = acked.or(homes.head);
-                homes.audit(self.slot, self.number, cx);
+                if homes.damaged_at.is_some()
+                    && homes.next_audit <= cx.now
+                    && !homes.is_being_audited
+                {
+                    homes.is_being_audited = true;
+                    cx.chores.push_back(Chore::Audit(self.slot));
+                }
             }
             _ => {}
         }
@@ -180,6 +186,10 @@ impl Program {
         });
     }
 
+    pub fn audit(&mut self, cx: &mut Context) {
+        self.homes.iter_mut().for_each(|homes| homes.audit(self.slot, self.number, cx));
+    }
+
     fn links_of(&mut self, instance: u32) -> Option<&mut StoreLinks> {
         let index = self.index_of(instance)?;
         self.instances[index].stores.as_deref_mut()
@@ -199,15 +209,12 @@ impl Homes {
     /// Hashes the copies of running stores, while the volume has too few. A modelled one must also believe in its copy.
     fn audit(&mut self, slot: usize, number: usize, cx: &mut Context) {
         let (Some(_), Some(volume), Some(head)) = (self.damaged_at, &self.volume, self.head) else {
-            return;
+            return self.is_being_audited = false;
         };
-        if cx.now < self.next_audit || self.is_being_audited {
-            return;
-        }
         let hosts = volume.group().machines().map(|(_, machine)| cx.stores.host_of(machine));
         let hosts = hosts.filter(|&host| !cx.stores.is_lost(host));
         if let Some(real) = &cx.stores.real {
-            (self.next_audit, self.is_being_audited) = (cx.now + AUDIT_INTERVAL, true);
+            self.next_audit = cx.now + AUDIT_INTERVAL;
             let mailbox = cx.mailbox.clone();
             return real.audit(hosts, (volume.id(), head), move |is_whole| {
                 let sequel = move |program: &mut Program, cx: &mut Context| {
@@ -216,7 +223,6 @@ impl Homes {
                 mailbox.post(Address { slot, instance: 0 }, Event::Sequel(Box::new(sequel)));
             });
         }
-        self.next_audit = cx.now + BEAT_INTERVAL / 2;
         let fleet = &cx.stores.fleet;
         let believes =
             |&host: &usize| fleet.core(host).is_some_and(|it| it.holds(volume.id(), head));

@@ -20,6 +20,12 @@ pub enum HostStep {
         fault: usize,
         kept: BTreeMap<usize, KeptDisk>,
     },
+    /// One of a strike's victims.
+    Hit {
+        fault: usize,
+        host: usize,
+        kept: KeptDisk,
+    },
     /// With the disk that it had, or else with this one.
     Return {
         host: usize,
@@ -58,8 +64,13 @@ impl Shard<'_> {
                 self.cx.score.results.passed_over.hosts += too_few;
                 for host in self.own(&victims) {
                     let kept = kept.remove(&host).unwrap_or_default();
-                    self.strike(host, setup.plan.faults[fault].fault.kind, kept);
+                    self.cx
+                        .timers
+                        .set(self.cx.now, Alarm::Host(HostStep::Hit { fault, host, kept }));
                 }
+            }
+            HostStep::Hit { fault, host, kept } => {
+                self.strike(host, setup.plan.faults[fault].fault.kind, kept)
             }
             // Of faults that overlap, the first to end brings the host back.
             HostStep::Return { host, .. } if !self.cx.stores.is_lost(host) => {}

@@ -3,12 +3,13 @@
 use super::Setup;
 use super::boots::{Launch, Reason};
 use super::disks::Disk;
+use super::host_faults::HostStep;
 use super::network::Network;
 use super::port::{Address, Event, Mailbox};
 use super::program::Program;
-use super::real_stores::RealStores;
+use super::real_stores::{LinkEnd, RealStores};
 use super::score::{Home, Score};
-use super::stores::Stores;
+use super::stores::{LinkEvent, Stores};
 use super::timers::{Alarm, Timers};
 use crate::traffic::Traffic;
 use crate::witness::{History, Witness};
@@ -24,6 +25,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tallyguard_adversary::net::Captured;
 use tallyguard_sdk::Error;
+use tallyguard_store_core::LinkNumber;
 
 const BELL: Token = Token(0);
 /// A shard with something due sooner than this naps, and takes one turn in this time. It then need
@@ -54,6 +56,8 @@ pub struct Shard<'a> {
     chores_done: Duration,
     events: Events,
     mail: Vec<(Address, Event)>,
+    /// Steps of faults that are due. Each takes milliseconds, and a zone's come all at once.
+    host_steps: VecDeque<HostStep>,
 }
 
 /// Costly work for programs that boot or fail. Real programs do it on their own machines, so it
@@ -63,6 +67,12 @@ pub enum Chore {
     Boot(Address, Captured),
     /// Gives a booting instance what has come from its stores.
     Links(Address),
+    /// Tells an instance that the host at the far end of a link is back, and has forgotten that link.
+    BreakLink(LinkEnd),
+    /// Tells a store the same of a program's host.
+    HangUp(usize, LinkNumber),
+    /// Hashes the copies of the volume in this slot.
+    Audit(usize),
     /// Follows the script of the program in this slot.
     Script(usize),
 }
@@ -186,6 +196,7 @@ impl<'a> Shard<'a> {
             chores_done: Duration::ZERO,
             events: Events::with_capacity(1024),
             mail: Vec::new(),
+            host_steps: VecDeque::new(),
         })
     }
 
@@ -203,7 +214,7 @@ impl<'a> Shard<'a> {
                 }
                 Alarm::Script(slot) => self.cx.chores.push_back(Chore::Script(slot)),
                 Alarm::Homes(slot) => self.programs[slot].staff_homes(&mut self.cx),
-                Alarm::Host(step) => self.take_host_step(step),
+                Alarm::Host(step) => self.host_steps.push_back(step),
             }
         }
         self.deliver_mail()?;
@@ -216,7 +227,9 @@ impl<'a> Shard<'a> {
     }
 
     fn has_chores(&self) -> bool {
-        !self.cx.chores.is_empty() || self.cx.stores.has_greetings() || self.may_launch()
+        !(self.host_steps.is_empty() && self.cx.chores.is_empty())
+            || self.cx.stores.has_chores(self.cx.now)
+            || self.may_launch()
     }
 
     /// Boots that are under way come before new launches.
@@ -226,24 +239,41 @@ impl<'a> Shard<'a> {
             return Ok(());
         }
         while self.has_chores() && self.cx.now < began + CHORES_A_TURN {
-            match self.cx.chores.pop_front() {
-                Some(Chore::Boot(to, envelope)) => {
-                    self.programs[to.slot].deliver(to.instance, envelope, &mut self.cx)
-                }
-                Some(Chore::Links(to)) => {
-                    self.programs[to.slot].deliver_held(to.instance, &mut self.cx)
-                }
-                Some(Chore::Script(slot)) => self.programs[slot].follow_script(&mut self.cx),
-                None if self.cx.stores.greet() => {}
-                None => {
-                    let launch = self.cx.launches.pop_front().expect("one waits");
-                    self.programs[launch.slot].begin_boot(launch, &mut self.cx)?;
-                }
+            if let Some(step) = self.host_steps.pop_front() {
+                self.take_host_step(step);
+            } else {
+                // Programs and stores take turns, so that neither's storm starves the other.
+                self.cx.stores.do_chore(self.cx.now);
+                self.cx.carry_for_stores();
+                self.do_a_programs_chore()?;
             }
             self.deliver_mail()?;
             self.cx.read_clock();
         }
         self.chores_done = self.cx.now;
+        Ok(())
+    }
+
+    fn do_a_programs_chore(&mut self) -> io::Result<()> {
+        match self.cx.chores.pop_front() {
+            Some(Chore::Boot(to, envelope)) => {
+                self.programs[to.slot].deliver(to.instance, envelope, &mut self.cx)
+            }
+            Some(Chore::Links(to)) => {
+                self.programs[to.slot].deliver_held(to.instance, &mut self.cx)
+            }
+            Some(Chore::BreakLink(LinkEnd { address, link, .. })) => {
+                self.cx.mailbox.post(address, Event::Stores(LinkEvent::Down(link)))
+            }
+            Some(Chore::HangUp(store, link)) => self.cx.hang_up(store, link),
+            Some(Chore::Audit(slot)) => self.programs[slot].audit(&mut self.cx),
+            Some(Chore::Script(slot)) => self.programs[slot].follow_script(&mut self.cx),
+            None if self.may_launch() => {
+                let launch = self.cx.launches.pop_front().expect("one waits");
+                self.programs[launch.slot].begin_boot(launch, &mut self.cx)?;
+            }
+            None => {}
+        }
         Ok(())
     }
 
@@ -259,6 +289,7 @@ impl<'a> Shard<'a> {
             arrival,
             self.cx.timers.next_due(),
             self.cx.stores.fleet.wake_at(),
+            self.cx.stores.fleet.chore_at(),
             self.cx.network.next_due(self.cx.setup, now),
         ];
         let wait = due.into_iter().flatten().fold(limit, Duration::min).saturating_sub(now);

@@ -7,7 +7,7 @@ use super::Setup;
 use super::network::Client;
 use super::port::{Address, Event, Mailbox, Port};
 use super::real_stores::{LinkEnd, RealStores, SocketOrder};
-use super::shard::Context;
+use super::shard::{Chore, Context};
 use super::slow_disks::Access;
 use super::timers::Alarm;
 use mio::Registry;
@@ -152,7 +152,9 @@ impl Stores {
             return Ok(Self::default());
         }
         let delays = FleetDelays { network: workload.zone_rtt() / 2, ..FleetDelays::default() };
-        let fleet = StoreFleet::new(delays, workload.seed ^ hosts[0] as u64).with_timed_disks();
+        let fleet = StoreFleet::new(delays, workload.seed ^ hosts[0] as u64)
+            .with_timed_disks()
+            .with_paced_chores();
         let real = setup.disks.real.as_ref();
         let real = real.map(|(folder, _)| RealStores::new(setup, hosts, folder, registry, mailbox));
         let mut stores = Self { fleet, real: real.transpose()?, ..Self::default() };
@@ -177,13 +179,16 @@ impl Stores {
         self.hosts[host].client.is_none()
     }
 
-    pub fn has_greetings(&self) -> bool {
+    pub fn has_chores(&self, now: Duration) -> bool {
         self.real.as_ref().is_some_and(|it| !it.sockets.greetings.is_empty())
+            || self.fleet.chore_at().is_some_and(|at| at <= now)
     }
 
-    /// Takes one step of a handshake, if one waits.
-    pub fn greet(&mut self) -> bool {
-        let Some(RealStores { sockets, .. }) = &mut self.real else { return false };
+    /// A step of a modelled store's mending, or of a handshake with a real one.
+    pub fn do_chore(&mut self, now: Duration) -> bool {
+        let Some(RealStores { sockets, .. }) = &mut self.real else {
+            return self.fleet.do_chore(now);
+        };
         sockets.greetings.pop_front().map(|link| sockets.serve(link)).is_some()
     }
 }
@@ -199,12 +204,8 @@ impl Context<'_> {
             self.stores.fleet.start(self.now, host);
             store.reader = Some(HeadReader::new(Arc::new(credentials), &Secret::random()));
         }
-        for LinkEnd { address, link, .. } in store.broken_callers.drain(..) {
-            self.mailbox.post(address, Event::Stores(LinkEvent::Down(link)));
-        }
-        for (store, link) in std::mem::take(&mut store.broken_links) {
-            self.hang_up(store, link);
-        }
+        self.chores.extend(store.broken_callers.drain(..).map(Chore::BreakLink));
+        self.chores.extend(store.broken_links.drain(..).map(|(to, link)| Chore::HangUp(to, link)));
     }
 
     /// Cuts its power. No caller is told.
