@@ -9,11 +9,11 @@ use tonic::transport::Channel;
 const TARGET_MOD_REVISION: i32 = 2;
 
 #[derive(Message)]
-struct Header {
+pub struct Header {
     #[prost(uint64, tag = "2")]
     member_id: u64,
     #[prost(int64, tag = "3")]
-    revision: i64,
+    pub revision: i64,
 }
 
 /// Equality is the default comparison.
@@ -28,11 +28,11 @@ struct Compare {
 }
 
 #[derive(Message)]
-struct Put {
+pub struct Put {
     #[prost(bytes, tag = "1")]
-    key: Vec<u8>,
+    pub key: Vec<u8>,
     #[prost(bytes, tag = "2")]
-    value: Vec<u8>,
+    pub value: Vec<u8>,
 }
 
 #[derive(Message)]
@@ -50,9 +50,9 @@ struct Txn {
 }
 
 #[derive(Message)]
-struct TxnResponse {
+pub struct TxnResponse {
     #[prost(message, required, tag = "1")]
-    header: Header,
+    pub header: Header,
     #[prost(bool, tag = "2")]
     succeeded: bool,
 }
@@ -136,7 +136,7 @@ impl Client {
         Ok(found.kvs)
     }
 
-    async fn call<R: Message + Default + 'static>(
+    pub async fn call<R: Message + Default + 'static>(
         mut self,
         path: &str,
         request: impl Message + 'static,
