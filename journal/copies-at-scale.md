@@ -24,6 +24,11 @@ These are one run of 3f184fd5 and then one of 6fff9541, at a scale of 0.25, on a
 The tails are mostly the fleet's own lateness. A write costs it 105 CPU-µs with three stores, against 36 with none. We suspected the beats, which had bunched up because each was timed from the last, and spread them out for the second run.
 That may have helped `bad-disks.toml`, but not the others. Their lateness differs with the seed, so we now suspect the thread that gets the hottest group. **Until that is found, the bounds on unharmed programs are missed**, and we cannot say how much of the miss is the product's.
 
+## The full load on real disks
+
+The question for separate machines: do 2,000 real store processes carry 400,000 writes a second on real disks, also while hosts and a zone are destroyed? That is about a million syncs a second,
+and one machine's disk does 30,000.
+
 ## Power cuts on real machines
 
 The question for separate machines: do real stores lose nothing when their power is cut? One machine cannot show that, since a killed process keeps its page cache.

@@ -137,8 +137,13 @@ impl Options {
             !adds_dormant || running.part.index > 0 || !running.root_keys.is_empty(),
             "dormant volumes take the root keys; give part 0 enough of them with --root-key",
         )?;
+        // A lost zone then takes only the fleet's hosts.
+        let needs_own_mesh = |kind: &FaultKind| {
+            !matches!(kind, FaultKind::HostLoss(_))
+                && (kind.takes_nodes() || kind.gateways().is_some())
+        };
         require(
-            !has(|kind| kind.takes_nodes() || kind.gateways().is_some()),
+            !has(needs_own_mesh),
             "the benchmark harms only nodes and gateways that it started; take their faults and zone \
              outages out of the workload, and do them to the running mesh yourself",
         )?;
