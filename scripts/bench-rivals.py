@@ -2,7 +2,8 @@
 """Times one volume with three copies beside etcd and PostgreSQL, each with many callers.
 
 Each system keeps three copies in the given folder, and answers a write once two have synced it. A
-caller changes one value after another, under any of 100,000 keys, and waits for each answer. Build with
+caller changes one value after another, under any of 100,000 keys, and waits for each answer.
+Build with
 
     cargo build --release --workspace --bins --example many_callers
     cargo build --release --examples --manifest-path peers/etcd/Cargo.toml
