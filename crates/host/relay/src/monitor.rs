@@ -97,7 +97,6 @@ impl Collector for Monitor {
         for (name, help, value) in [
             ("answered", "Replies and welcomes passed on", counts.answered),
             ("shed", "Messages answered with busy, here or further up", counts.shed),
-            ("merged", "Requests that a program's next one replaced", counts.merged),
             ("resent", "Messages sent upstream again", counts.resent),
             ("hedged", "Requests copied to another node or gateway", counts.hedged),
             ("ejections", "Times a node or gateway was dropped for being late", counts.ejections),

@@ -11,8 +11,6 @@ pub struct Counts {
     pub shed: u64,
     /// Envelopes sent again because their link had failed, refused them or lost them.
     pub resent: u64,
-    /// Requests that were never sent, since a later one of the same program said as much.
-    pub merged: u64,
     /// Copies of requests sent while another link still had them.
     pub hedged: u64,
     /// How often a link was taken out of use for answering later than others.

@@ -9,7 +9,6 @@ use super::budget::CopyReason;
 use super::distrust::Offence;
 use super::latency::LEAST_MARGIN;
 use super::path::is_much_slower;
-use super::speed::CellSpeed;
 use super::table::{Attempt, PendingRequest, SentRequest};
 use super::{LinkId, Relay, RelayLinks, UpstreamRole};
 use std::collections::VecDeque;
@@ -304,10 +303,6 @@ impl Relay {
             // The other requests' deadlines rest on a guess, which this answer replaces.
             self.wake_at = now;
         }
-        let has_queued = |it: &CellSpeed| it.has_queued((now - winner.sent).saturating_sub(distance));
-        let is_late = cell.speed.as_ref().is_some_and(has_queued);
-        self.table.turns(entry.client).last_answer_was_late = is_late;
-        let entry = self.table.get(slot);
         if entry.earlier.is_empty() {
             return;
         }

@@ -21,7 +21,6 @@ mod hedging;
 mod hellos;
 mod holding;
 mod latency;
-mod merging;
 mod pace;
 mod paces;
 mod pass;
@@ -376,7 +375,6 @@ impl Relay {
             self.wake_at = self.wake_at.min(self.routes.holding.deadline(now));
         }
         match self.table.insert(client, envelope, account, now) {
-            Ok(slot) if self.waits_its_turn(slot) => {}
             Ok(slot) => {
                 if self.is_paced(self.table.get(slot)) {
                     self.release_hellos(envelope.route, now, out);
@@ -415,9 +413,6 @@ impl Relay {
             self.hold_back(slot);
             return false;
         };
-        if (self.kind, kind) == (RelayKind::Agent, Kind::Request) {
-            self.note_turn(slot);
-        }
         let overdue = self.recall(slot).filter(|_| !failed.is_empty());
         let entry = self.table.entry(slot);
         entry.earlier.extend(overdue);
@@ -516,7 +511,6 @@ impl Relay {
             self.table.note_welcome(entry.client);
             self.release_hellos(entry.route, now, out);
         }
-        self.pass_turn(entry.client, now, out);
     }
 
     /// Tags can be guessed, so a link that the client avoids may answer only what it was asked.

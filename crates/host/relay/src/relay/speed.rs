@@ -18,16 +18,13 @@ const RESIGNATION: u32 = 32;
 pub(super) struct CellSpeed {
     usual: Latency,
     hoped_for: Duration,
-    /// The least that has been usual. A long surge must not come to pass for calm.
-    calm: Duration,
     race_at: Instant,
     gap: Duration,
 }
 
 impl CellSpeed {
     pub fn new(took: Duration, now: Instant) -> Self {
-        let usual = Latency::new(took, now);
-        Self { usual, calm: took, hoped_for: took, race_at: now, gap: FIRST_GAP }
+        Self { usual: Latency::new(took, now), hoped_for: took, race_at: now, gap: FIRST_GAP }
     }
 
     pub fn usual(&self) -> Duration {
@@ -38,12 +35,6 @@ impl CellSpeed {
     pub fn add(&mut self, took: Duration, now: Instant) {
         self.usual.add(took.min(self.usual() + margin(self.usual()) / 4), now);
         self.hoped_for = self.hoped_for.min(self.usual());
-        self.calm = self.calm.min(self.usual());
-    }
-
-    /// Whether an answer that `took` this long would have been late while the cell was calm.
-    pub fn has_queued(&self, took: Duration) -> bool {
-        took > self.calm + margin(self.calm)
     }
 
     pub fn is_slow(&self, takes: Duration) -> bool {

@@ -1,6 +1,5 @@
 //! The envelopes that have not been answered yet, and each client's share of the room for them.
 
-use super::merging::RequestTurns;
 use super::pass::WindowPass;
 use super::recent_answers::{AnswerNumber, GivenAnswer, RecentAnswers};
 use super::{ClientId, LinkId};
@@ -126,7 +125,6 @@ struct ClientSlots {
     answers: usize,
     latest_answer: Option<AnswerNumber>,
     pass: WindowPass,
-    turns: RequestTurns,
     /// How many more answers its boot needs, if it is a program.
     boot_steps: u8,
 }
@@ -286,10 +284,6 @@ impl RequestTable {
 
     pub fn pass(&self, client: ClientId) -> &WindowPass {
         &self.clients[client].pass
-    }
-
-    pub fn turns(&mut self, client: ClientId) -> &mut RequestTurns {
-        &mut self.clients[client].turns
     }
 
     pub fn spend_pass(&mut self, slot: usize, now: Instant) {
