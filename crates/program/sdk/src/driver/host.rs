@@ -2,7 +2,6 @@
 
 use super::{Driver, DriverState};
 use crate::disk::{DiskOp, DiskResult, FileName, Lane, News};
-use crate::recovery_watch::RecoveryWatch;
 use std::io;
 use std::sync::Weak;
 use std::task::{Poll, Waker};
@@ -91,11 +90,7 @@ impl Inbox {
     /// Takes an envelope from the mesh. One that is forged, repeated or late does no harm.
     pub fn receive(&self, envelope: Envelope<'_>) {
         step(&self.0, |state| match envelope.kind {
-            Kind::Reply => {
-                state.recovery.iter_mut().for_each(RecoveryWatch::heard_reply);
-                state.instance.receive(envelope.body);
-                state.instance.close_exchange(envelope.tag);
-            }
+            Kind::Reply => state.reply(envelope),
             Kind::RoutingHint => state.take_hint(envelope),
             Kind::Welcome => {
                 state.welcome(envelope.body);

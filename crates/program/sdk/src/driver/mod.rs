@@ -6,6 +6,7 @@
 mod blocks;
 mod host;
 mod jobs;
+mod lateness;
 mod lock;
 mod pool;
 mod reads;
@@ -21,6 +22,7 @@ use crate::instance::{BareInstance, Booted, Instance, Launch, Output, Purpose, T
 use crate::recovery_watch::{HintedGenerations, RecoveryWatch};
 use crate::{Error, Options, check_process};
 use jobs::{JobThreads, LayerChores};
+use lateness::AnswerTimer;
 use lock::{BodyLock, Locked};
 use reads::{OpenSnapshots, ReadAids};
 use smallvec::SmallVec;
@@ -28,7 +30,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 use tallyguard_enclave::{DefaultPlatform, Platform};
 use tallyguard_protocol::cell::CellRef;
 use tallyguard_protocol::envelope::{Envelope, Kind};
@@ -78,6 +80,7 @@ pub(crate) struct DriverState {
     /// The last identity that an activation has shown to be replaced.
     replaced: Option<CellRef>,
     hinted: HintedGenerations,
+    answers: AnswerTimer,
     opener: Option<Waker>,
     /// In the order of their calls, which is the order in which they end.
     waiters: VecDeque<(Ticket, Waker)>,
@@ -148,6 +151,7 @@ impl Driver {
             recovery: None,
             replaced: None,
             hinted: HintedGenerations::default(),
+            answers: AnswerTimer::default(),
             opener: None,
             waiters: VecDeque::new(),
             watchers: BTreeMap::new(),
@@ -362,12 +366,10 @@ impl DriverState {
         while let Some(output) = self.instance.next_output() {
             effects.extend(match output {
                 Output::Handshake(cell) => self.hello(cell),
-                Output::Request { route, serial, frame } => Some(DriverEffect::Send {
-                    kind: Kind::Request,
-                    route,
-                    tag: serial,
-                    body: frame,
-                }),
+                Output::Request { route, serial, frame } => {
+                    self.answers.sent(serial, Instant::now);
+                    Some(DriverEffect::Send { kind: Kind::Request, route, tag: serial, body: frame })
+                }
                 Output::Complaint { tag } => {
                     let Envelope { kind, route, tag, .. } = Envelope::complaint(tag);
                     Some(DriverEffect::Send { kind, route, tag, body: Vec::new() })
@@ -414,6 +416,16 @@ impl DriverState {
         let body = self.initiator.as_ref()?.1.hello().to_vec();
         let tag = if body == activation::QUERY { QUERY_TAG } else { 0 };
         Some(DriverEffect::Send { kind: Kind::Hello, route: cell.route, tag, body })
+    }
+
+    fn reply(&mut self, Envelope { tag, body, .. }: Envelope<'_>) {
+        self.recovery.iter_mut().for_each(RecoveryWatch::heard_reply);
+        let acked = self.instance.acked();
+        self.instance.receive(body);
+        if let Some(is_late) = self.answers.answered(tag, self.instance.acked() > acked, Instant::now()) {
+            self.instance.note_lateness(is_late);
+        }
+        self.instance.close_exchange(tag);
     }
 
     fn welcome(&mut self, welcome: &[u8]) {

@@ -49,6 +49,8 @@ pub(super) struct MeshChannel {
     /// Serials start at a random number and never repeat, so each is its request's nonce.
     next_serial: u64,
     pub next_date: Option<MessageDate>,
+    /// The last answer that was timed had queued somewhere. More requests would only lengthen that queue.
+    pub is_late: bool,
     /// Every request before this one has been answered or overtaken.
     first_unanswered: u64,
     /// The serials that dates have jumped over. None was sent, so no reply may name one.
@@ -82,6 +84,7 @@ impl MeshChannel {
             moves: 0,
             next_serial: first,
             next_date: None,
+            is_late: false,
             first_unanswered: first,
             skipped: Vec::new(),
             backoff: Backoff::default(),
@@ -138,7 +141,8 @@ impl MeshChannel {
         self.skipped.retain(|gap| self.first_unanswered <= gap.start);
         let skipped: u64 = self.skipped.iter().map(|gap| gap.end - gap.start).sum();
         let unanswered = self.next_serial - self.first_unanswered - skipped;
-        if !(resend || news && unanswered < MAX_UNANSWERED) {
+        let most = if self.is_late { 1 } else { MAX_UNANSWERED };
+        if !(resend || news && unanswered < most) {
             return false;
         }
         let dated = self.next_date.take().map(|date| date.put_in_serial(self.next_serial));

@@ -253,6 +253,15 @@ impl Instance {
         self.with_bare(|bare| bare.close_exchange(tag));
     }
 
+    /// While the mesh's answers are late, the instance has one request under way at a time.
+    pub fn note_lateness(&mut self, is_late: bool) {
+        self.bare.channel.is_late = is_late;
+    }
+
+    pub(crate) fn acked(&self) -> u64 {
+        self.bare.ownership.acked()
+    }
+
     /// Its machine's ration may have been spent by replays, which cannot bear this date.
     pub fn date_the_next_request(&mut self, date: MessageDate) {
         self.bare.channel.next_date = Some(date);
