@@ -139,6 +139,8 @@ pub struct Initiator {
     certificate: Option<CellCertificate>,
     /// What a later identity offered. It is released only by that identity's activation.
     held: Option<Result<Session, String>>,
+    /// The identities that this activation replaces.
+    predecessors: Vec<CellId>,
 }
 
 impl Initiator {
@@ -177,6 +179,7 @@ impl Initiator {
             signer_serial,
             certificate: None,
             held: None,
+            predecessors: Vec::new(),
         })
     }
 
@@ -193,6 +196,11 @@ impl Initiator {
     /// The identity that the session is with, once [`Self::finish`] has succeeded.
     pub fn certificate(&self) -> Option<&CellCertificate> {
         self.certificate.as_ref()
+    }
+
+    /// Whether the identity that answered has shown an activation which replaces `earlier`.
+    pub fn succeeds(&self, earlier: CellId) -> bool {
+        self.predecessors.contains(&earlier)
     }
 
     /// After [`HandshakeError::Unreadable`] or [`HandshakeError::NeedsActivation`] this may be
@@ -226,6 +234,7 @@ impl Initiator {
         let pin = Pin { cell: self.pinned.id, signer_serial: self.signer_serial };
         let followed = signed.unverified().check_followed_from(pin, signed.signer_serial());
         followed.map_err(|why| HandshakeError::NotFollowed { pinned: pin.cell, found, why })?;
+        self.predecessors = signed.unverified().predecessors.iter().copied().collect();
         self.held.take().ok_or(HandshakeError::Unreadable)
     }
 

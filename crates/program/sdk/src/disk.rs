@@ -156,6 +156,9 @@ pub enum News {
         /// That owner's.
         epoch: u64,
     },
+    /// A recovery has left this owner with no claim. It lists the disk as a boot does, and then claims again.
+    /// Until then any append may end as [`DiskReply::Damaged`].
+    Recovered,
     /// This instance has won the volume, at the head of the last [`DiskOp::List`].
     Claimed {
         /// Its epoch. No file that it makes has a lower counter.

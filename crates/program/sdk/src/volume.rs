@@ -37,7 +37,6 @@ use tallyguard_protocol::token::{Credentials, EnclaveSigned};
 #[derive(Clone)]
 pub struct Volume {
     pub(crate) driver: Arc<Driver>,
-    epoch: u64,
 }
 
 impl Volume {
@@ -59,13 +58,14 @@ impl Volume {
     }
 
     pub(crate) async fn claim(driver: Arc<Driver>) -> Result<Self, Error> {
-        let epoch = driver.booted().await?.counter;
-        Ok(Self { driver, epoch })
+        driver.booted().await?;
+        Ok(Self { driver })
     }
 
-    /// The counter at which this instance claimed the volume. Its writes count on from there.
+    /// The counter at which this instance last claimed the volume. Its writes count on from there.
+    /// It changes only if the instance carries on after its cell's recovery.
     pub fn epoch(&self) -> u64 {
-        self.epoch
+        self.driver.epoch.load(std::sync::atomic::Ordering::Acquire)
     }
 
     /// Runs `body` now, and applies all of its writes if it returns `Ok`, or else none.
@@ -364,7 +364,7 @@ impl PartialEq for Volume {
 
 impl std::fmt::Debug for Volume {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        f.debug_struct("Volume").field("epoch", &self.epoch).finish_non_exhaustive()
+        f.debug_struct("Volume").field("epoch", &self.epoch()).finish_non_exhaustive()
     }
 }
 

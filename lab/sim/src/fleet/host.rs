@@ -126,9 +126,11 @@ impl World {
         }
         if accepted.is_ok() && found != pinned.id {
             self.reach(Hard::FollowedActivation);
-            if self.programs[id].has_booted {
-                return self.deliver(id, Instance::cell_recovered);
-            }
+            return self.deliver(id, move |core| {
+                core.note_successor();
+                core.handshake_done(pinned, Ok(session));
+                core.close_exchange(HELLO_TAG);
+            });
         }
         self.finish_handshake(id, pinned, accepted.map(|()| session));
     }

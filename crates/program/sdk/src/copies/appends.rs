@@ -163,6 +163,13 @@ impl AppendQuorums {
         }
     }
 
+    /// Ends the appends, which no store will take any more.
+    pub fn give_up(self, links: &mut GroupLinks) {
+        let ended =
+            self.awaited.iter().map(|it| CopiesOutput::Done(it.lane, Ok(DiskReply::Damaged)));
+        links.outputs.extend(ended);
+    }
+
     /// Lets go of files that were given up before a record listed them.
     pub fn forget(&mut self, files: &[FileName], links: &mut GroupLinks) {
         for &file in files {

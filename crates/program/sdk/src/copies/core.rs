@@ -38,6 +38,8 @@ struct BootAmongStores {
     search: Option<HeadSearch>,
     /// Only a standby has one.
     vacancy: Option<VacancyCount>,
+    /// It is an owner that a recovery has left with no claim.
+    is_renewing: bool,
 }
 
 impl CopiesCore {
@@ -89,6 +91,9 @@ impl CopiesCore {
                     full => full,
                 }
             }
+            (DiskOp::Append { .. }, LaunchRole::Booting(boot)) if boot.is_renewing => {
+                Ok(DiskReply::Damaged)
+            }
             (op @ (DiskOp::Read { .. } | DiskOp::Append { .. }), _) => {
                 unreachable!("only a boot reads, and only an owner appends: {op:?}")
             }
@@ -103,7 +108,7 @@ impl CopiesCore {
         links.outputs.push_back(CopiesOutput::Done(lane, result));
     }
 
-    /// See [`Disk::note`](crate::Disk::note). It can end an append, but only if writes have begun to wait.
+    /// See [`Disk::note`](crate::Disk::note). It can end an append, but only after a recovery or if writes have begun to wait.
     pub fn note(&mut self, news: News) {
         let links = &mut self.links;
         match (news, &mut self.role) {
@@ -112,8 +117,17 @@ impl CopiesCore {
                 boot.files = CheckedFiles::default();
                 boot.vacancy.get_or_insert_default().watch(epoch, links);
             }
+            (News::Recovered, LaunchRole::Owning(_)) => {
+                std::mem::take(&mut self.appends).give_up(links);
+                let boot = BootAmongStores { is_renewing: true, ..Default::default() };
+                self.role = LaunchRole::Booting(Box::new(boot));
+                // A store answers questions only on a link that has told of no claim.
+                self.links.each().into_iter().for_each(|link| self.hang_up(link));
+            }
             (News::Claimed { epoch }, LaunchRole::Booting(boot)) => {
-                self.space.inherit(boot.files.whole().expect("a claim follows a listing"));
+                if !boot.is_renewing {
+                    self.space.inherit(boot.files.whole().expect("a claim follows a listing"));
+                }
                 links.tell(links.all(), &ToStore::Claimed { epoch });
                 self.role = LaunchRole::Owning(OwnerPresence::new(epoch));
             }

@@ -228,6 +228,12 @@ impl GroupLinks {
         Some(StoreLinkId { store, purpose, serial: slot.serial })
     }
 
+    /// Every link that is up.
+    pub fn each(&self) -> Vec<StoreLinkId> {
+        let of_store = |store| [LinkUse::Main, LinkUse::Bulk].map(|it| self.link(store, it));
+        self.all().iter().flat_map(of_store).flatten().collect()
+    }
+
     /// Has such a link kept up from now on.
     pub fn need(&mut self, store: u8, purpose: LinkUse) {
         if self.slot(store, purpose).is_none() {

@@ -27,7 +27,7 @@ use lock::{BodyLock, Locked};
 use reads::{OpenSnapshots, ReadAids};
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
 use std::time::{Instant, SystemTime};
@@ -48,6 +48,8 @@ pub(crate) struct Driver {
     pub turn: BodyLock<()>,
     /// It is outside the lock, since a body may drop a future.
     has_dropped_write: AtomicBool,
+    /// Likewise, since a body may ask for it.
+    pub epoch: AtomicU64,
     read_aids: OnceLock<Box<ReadAids>>,
     cache_bytes: usize,
     /// None if the program keeps its own files.
@@ -100,7 +102,7 @@ enum DriverEffect {
         body: Vec<u8>,
     },
     Disk(Lane, DiskOp),
-    /// Writes have begun to wait for the disk.
+    /// The disk has had news that may end its appends.
     Hurry,
     RequestTick,
     Wake(Waker),
@@ -169,6 +171,7 @@ impl Driver {
                 read_aids,
                 cache_bytes,
                 has_dropped_write,
+                epoch: AtomicU64::new(0),
                 disk,
                 job_threads,
                 link: Some(Box::new(link)),
@@ -236,6 +239,7 @@ impl Driver {
             state.instance.with_bare(|bare| bare.end_on(dropped));
         }
         let mut effects = state.effects();
+        self.epoch.store(state.instance.epoch(), Ordering::Release);
         if state.instance.ended().is_some() {
             self.wipe_what_was_read(&mut state);
         }
@@ -244,7 +248,8 @@ impl Driver {
         if let Some(disk) = &self.disk {
             while let Some(news) = state.instance.next_news() {
                 disk.note(news);
-                effects.extend((news == News::WritesWait(true)).then_some(DriverEffect::Hurry));
+                let may_end_appends = matches!(news, News::WritesWait(true) | News::Recovered);
+                effects.extend(may_end_appends.then_some(DriverEffect::Hurry));
             }
         }
         let chores = LayerChores::take(&mut state);
@@ -368,7 +373,12 @@ impl DriverState {
                 Output::Handshake(cell) => self.hello(cell),
                 Output::Request { route, serial, frame } => {
                     self.answers.sent(serial, Instant::now);
-                    Some(DriverEffect::Send { kind: Kind::Request, route, tag: serial, body: frame })
+                    Some(DriverEffect::Send {
+                        kind: Kind::Request,
+                        route,
+                        tag: serial,
+                        body: frame,
+                    })
                 }
                 Output::Complaint { tag } => {
                     let Envelope { kind, route, tag, .. } = Envelope::complaint(tag);
@@ -422,7 +432,9 @@ impl DriverState {
         self.recovery.iter_mut().for_each(RecoveryWatch::heard_reply);
         let acked = self.instance.acked();
         self.instance.receive(body);
-        if let Some(is_late) = self.answers.answered(tag, self.instance.acked() > acked, Instant::now()) {
+        if let Some(is_late) =
+            self.answers.answered(tag, self.instance.acked() > acked, Instant::now())
+        {
             self.instance.note_lateness(is_late);
         }
         self.instance.close_exchange(tag);
@@ -434,7 +446,10 @@ impl DriverState {
         };
         let (cell, mut session) = (*cell, initiator.finish(welcome));
         // A relay knows who gave an answer only if the complaint comes at once.
-        if initiator.certificate().is_some_and(|it| Some(it.reference()) == self.replaced) {
+        let replaced = self.replaced.filter(|it| it.route == cell.route);
+        let is_replaced =
+            initiator.certificate().is_some_and(|it| Some(it.reference()) == replaced);
+        if is_replaced || session.is_ok() && replaced.is_some_and(|it| !initiator.succeeds(it.id)) {
             session = Err(HandshakeError::OtherActivated);
         }
         if session.is_ok() {
@@ -443,8 +458,8 @@ impl DriverState {
             // An owner that follows a move into a successor has no claim there, but is not fenced.
             let is_successor =
                 initiator.certificate().is_some_and(|certificate| certificate.id() != cell.id);
-            if is_successor && self.instance.booted().is_some() {
-                return self.instance.cell_recovered();
+            if is_successor {
+                self.instance.note_successor();
             }
         }
         match session {

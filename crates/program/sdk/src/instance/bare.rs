@@ -4,9 +4,10 @@
 //! storage for its [`Claimant`], gives its [`Ownership`] each durable digest, and calls
 //! [`BareInstance::send`] after every input.
 
-use super::channel::MeshChannel;
+use super::channel::{Heard, MeshChannel};
 use super::claimant::Claimant;
 use super::ownership::{Course, Ownership};
+use super::renewal::Renewal;
 use super::ticket::{CallKind, Ticket};
 use super::{Launch, Outputs, Purpose};
 use crate::{Error, Stall, StandbyState, TICK};
@@ -34,6 +35,10 @@ pub(crate) struct BareInstance {
     /// The mesh's record at the end of a boot that succeeded.
     pub(super) booted: Option<Record>,
     phase: Phase,
+    /// Its holder can search its storage for a [`Renewal`], and go on under a new epoch.
+    may_renew: bool,
+    /// Meanwhile the owner takes calls, but starts nothing on its storage and acks nothing.
+    pub(super) renewal: Option<Box<Renewal>>,
     pub(super) channel: MeshChannel,
     purpose: Purpose,
     calls: u64,
@@ -44,7 +49,7 @@ pub(crate) struct BareInstance {
 }
 
 impl BareInstance {
-    pub(super) fn new(launch: &Launch, timeout: Duration) -> Self {
+    pub(super) fn new(launch: &Launch, timeout: Duration, may_renew: bool) -> Self {
         let timeout_ticks = timeout.as_nanos().div_ceil(TICK.as_nanos());
         let timeout_ticks = timeout_ticks.try_into().unwrap_or(u64::MAX);
         Self {
@@ -53,6 +58,8 @@ impl BareInstance {
             outputs: Outputs::with_capacity(2),
             booted: None,
             phase: Phase::Booting(Box::new(Claimant::new(launch, timeout_ticks))),
+            may_renew,
+            renewal: None,
             channel: MeshChannel::new(launch.cell, &launch.entropy),
             purpose: launch.purpose,
             calls: 0,
@@ -100,6 +107,9 @@ impl BareInstance {
     ) {
         let result = match self.phase {
             Phase::Booting(_) => self.channel.handshake_done(cell, session),
+            Phase::Owning if self.renewal.is_some() => {
+                self.channel.handshake_done(cell, session).or(Err(Error::Recovered))
+            }
             // An owner that follows a move is not ended by a host that shows it the wrong cell.
             Phase::Owning => self.channel.handshake_done(cell, session).or(Ok(())),
             Phase::Ended(_) => Ok(()),
@@ -118,10 +128,35 @@ impl BareInstance {
                     self.phase = Phase::Owning;
                 }
             }),
-            Phase::Owning => self.ownership.hear(heard, &self.channel),
+            Phase::Owning => self.hear_as_owner(heard),
             Phase::Ended(_) => Ok(()),
         };
         self.end_on(result);
+    }
+
+    fn hear_as_owner(&mut self, heard: Heard) -> Result<(), Error> {
+        let Some(renewal) = &mut self.renewal else {
+            return match self.ownership.hear(heard, &self.channel) {
+                Err(Error::Recovered) => self.begin_renewal(),
+                result => result,
+            };
+        };
+        let serial = heard.serial;
+        if let Some(record) = renewal.hear(heard, &self.ownership, &self.channel)? {
+            self.ownership.renew(&record, serial);
+            self.renewal = None;
+        }
+        Ok(())
+    }
+
+    /// A second recovery may hide the answer to its claim, so that ends it.
+    fn begin_renewal(&mut self) -> Result<(), Error> {
+        let has_heard = self.renewal.as_ref().is_some_and(|it| it.has_heard());
+        if !self.may_renew || has_heard || self.ownership.watermarks.destroy_sent {
+            return Err(Error::Recovered);
+        }
+        self.renewal = Some(Box::new(Renewal::begin()));
+        Ok(())
     }
 
     pub(super) fn close_exchange(&mut self, tag: u64) {
@@ -140,7 +175,8 @@ impl BareInstance {
 
     pub(super) fn wants_tick(&self) -> bool {
         self.boot_waits_for_mesh() && !self.is_dormant()
-            || matches!(self.phase, Phase::Owning) && self.ownership.wants_tick()
+            || matches!(self.phase, Phase::Owning)
+                && (self.ownership.wants_tick() || self.renewal.is_some())
     }
 
     pub(super) fn tick(&mut self) {
@@ -204,6 +240,9 @@ impl BareInstance {
         let alive = self.ended().is_none();
         let is_held = self.ownership.held_after.is_some_and(|last| ticket.counter > last);
         let is_acked = watermarks.cover(ticket.counter, ticket.serial) && !is_held;
+        if is_acked && ticket.kind == CallKind::Write && self.ownership.is_unowned(ticket.counter) {
+            return Some(Err(Error::Unavailable(Stall::Timeout).doubted_if(true)));
+        }
         let (done, in_doubt) = match ticket.kind {
             CallKind::Read if Bug::UnconfirmedRead.is_planted() => (true, false),
             CallKind::Read => (is_acked, false),
@@ -235,15 +274,35 @@ impl BareInstance {
                 self.booted = claimant.verified();
                 self.booted.map_or(Ok(()), |_| Err(Error::Closed))
             }
-            Phase::Owning => self.ownership.send(storage_is_idle, channel, outputs),
+            Phase::Owning => match &mut self.renewal {
+                Some(_) if self.ownership.has_failed() => Err(Error::Recovered),
+                Some(renewal) => {
+                    renewal.send(channel, outputs);
+                    Ok(())
+                }
+                None => self.ownership.send(storage_is_idle, channel, outputs),
+            },
             Phase::Ended(_) => Ok(()),
         };
         self.end_on(result);
     }
 
     pub fn cell_recovered(&mut self) {
-        let result = self.channel.cell_recovered(&mut self.outputs);
+        let result = match &mut self.phase {
+            Phase::Booting(claimant) if self.channel.has_heard => claimant.follow_recovery(),
+            Phase::Booting(_) => Ok(()),
+            Phase::Owning => self.begin_renewal(),
+            Phase::Ended(_) => return,
+        };
+        self.channel.leave_identity(&mut self.outputs);
         self.end_on(result);
+    }
+
+    pub(super) fn note_successor(&mut self) {
+        if matches!(self.phase, Phase::Owning) {
+            let result = self.begin_renewal();
+            self.end_on(result);
+        }
     }
 
     /// Ends the instance at once if `result` is an error.

@@ -70,7 +70,7 @@ pub(super) struct MeshChannel {
     asks_for_room: bool,
     prompt_resends: u8,
     /// Some cell has told this instance of its volume.
-    has_heard: bool,
+    pub has_heard: bool,
 }
 
 impl MeshChannel {
@@ -366,18 +366,15 @@ impl MeshChannel {
         }
     }
 
-    /// The session is with an identity that a recovery has replaced. If nothing rests on its word yet,
-    /// as when one of its nodes has outlived it, another handshake can lead to the successor.
-    pub fn cell_recovered(&mut self, out: &mut Outputs) -> Result<(), Error> {
-        if self.has_heard {
-            return Err(Error::Recovered);
-        }
+    /// The session is with an identity that a recovery has replaced. Another handshake can lead to the successor.
+    pub fn leave_identity(&mut self, out: &mut Outputs) {
         self.former = None;
         if self.session.take().is_some() {
-            out.push_back(Output::Complaint { tag: HELLO_TAG });
+            // One of its nodes has outlived it, and has only just welcomed this launch.
+            out.extend((!self.has_heard).then_some(Output::Complaint { tag: HELLO_TAG }));
+            self.backoff = Backoff::default();
             self.start_over();
         }
-        Ok(())
     }
 
     /// Forgets what is unanswered, and sends at the next chance.

@@ -80,6 +80,8 @@ pub(crate) struct Claimant {
     refusal: Option<Error>,
     /// A verification that succeeds if the next head has all the acks that the storage proves.
     provisional: Option<Record>,
+    /// A recovery has replaced the cell that gave the head, so no claim may rest on its check.
+    is_outdated: bool,
     /// The head that the stores were last found to lack.
     lacked: Option<Record>,
     /// The epoch at which it has become dormant, until the disk has been told.
@@ -112,6 +114,7 @@ impl Claimant {
             refusal: None,
             provisional: None,
             lacked: None,
+            is_outdated: false,
             untold_dormancy: None,
         }
     }
@@ -184,6 +187,19 @@ impl Claimant {
                 self.ask(Command::Head);
             }
         }
+    }
+
+    /// Only a standby goes on with the successor, and only while it has asked for no change.
+    pub(super) fn follow_recovery(&mut self) -> Result<(), Error> {
+        let has_acted =
+            matches!(self.stage, ClaimStage::Asking { command, .. } if command.may_change_record());
+        let standby = self.standby.as_mut().filter(|_| !has_acted).ok_or(Error::Recovered)?;
+        standby.awaits_a_renewal = self.has_copies.then_some(self.head.epoch);
+        self.is_outdated = true;
+        if !self.is_checking() {
+            self.ask(Command::Head);
+        }
+        Ok(())
     }
 
     pub(super) fn look_if_dormant(&mut self) {
@@ -275,7 +291,7 @@ impl Claimant {
 
     pub fn claim(&mut self) {
         let Record { epoch, digest, .. } = self.head;
-        self.ask(Command::Claim { epoch, digest });
+        self.ask(if self.is_outdated { Command::Head } else { Command::Claim { epoch, digest } });
     }
 
     /// In place of [`Self::claim`], if the storage changed while it was checked.
@@ -372,8 +388,10 @@ impl Claimant {
         if self.refusal.take_if(|refusal| refusal.code() == Code::MeshBehind).is_some() {
             self.witness.check(&head)?;
         }
-        let patience =
-            self.timeout_ticks.min(if self.has_copies { FENCERS_TICKS } else { u64::MAX });
+        self.is_outdated = false;
+        let may_be_renewed = self.standby.as_ref().is_some_and(|it| it.yields_to_a_renewal(&head));
+        let is_fenced = self.has_copies && !may_be_renewed;
+        let patience = self.timeout_ticks.min(if is_fenced { FENCERS_TICKS } else { u64::MAX });
         if self.standby.as_mut().is_some_and(|it| it.note_head(&head, patience)) {
             self.promote(head.epoch);
         }
@@ -408,7 +426,7 @@ impl Claimant {
             return Ok(());
         }
         let seeks = self.seeks_the_volume();
-        if seeks && !self.is_gaining && self.takeover.decide_to_fence() {
+        if seeks && !self.is_outdated && !self.is_gaining && self.takeover.decide_to_fence() {
             // Having stopped the owner, this boot must not give up for what that has cost it.
             self.attempts = self.attempts.min(MAX_ATTEMPTS / 2);
             self.idle_ticks = 0;

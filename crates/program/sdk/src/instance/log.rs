@@ -187,6 +187,20 @@ impl Log {
         self.tip
     }
 
+    pub fn keys_and_files(&self) -> (&Keys, &[FileName]) {
+        (&self.keys, &self.files)
+    }
+
+    /// The owner has claimed again, which makes dead all of its files that the head does not list.
+    /// Returns whether the state in memory rests on none of those.
+    pub fn begin_epoch(&mut self, ownership: &Ownership, is_idle: bool, store: &mut Store) -> bool {
+        self.epoch = ownership.epoch();
+        if let Some(writer) = self.writer.take_if(|_| is_idle) {
+            self.listed.push(writer.listed(self.tip));
+        }
+        self.layers.as_mut().is_none_or(|layers| layers.begin_epoch(ownership.acked(), store))
+    }
+
     pub fn backlog_bytes(&self) -> usize {
         self.backlog_bytes
     }
@@ -544,7 +558,7 @@ impl Log {
             return Some((Task::Removing(vec![vain.file]), DiskOp::Remove(vec![vain.file])));
         }
         if let Some(layers) = self.layers.as_mut().filter(|_| self.checkpoint.is_some()) {
-            let piece = layers.continue_spill(&self.keys, acked, store);
+            let piece = layers.continue_spill(&self.keys, acked.max(self.epoch), store);
             if store.frozen_tables() > 0 {
                 return piece.map(|piece| (Task::SpillPiece, piece));
             }

@@ -9,6 +9,7 @@ mod bare;
 mod channel;
 mod claimant;
 mod ownership;
+mod renewal;
 mod short_log;
 mod standby;
 mod stores;
@@ -33,6 +34,7 @@ mod log;
 mod news;
 mod owner;
 mod replay;
+mod rivals;
 mod segment_check;
 mod survey;
 
@@ -182,7 +184,8 @@ impl Instance {
     }
 
     fn start(launch: &Launch, options: Options, storage: Storage) -> Self {
-        let bare = BareInstance::new(launch, options.timeout);
+        let may_renew = !matches!(storage, Storage::None);
+        let bare = BareInstance::new(launch, options.timeout, may_renew);
         let mut instance =
             Self { bare, until_the_end: None, storage, found: (0, 0), told: ToldNews::default() };
         instance.drive();
@@ -270,6 +273,16 @@ impl Instance {
     /// The operator has activated a successor of the cell that this instance talks to.
     pub fn cell_recovered(&mut self) {
         self.with_bare(BareInstance::cell_recovered);
+    }
+
+    /// Call it before [`Self::handshake_done`], if a successor of the identity that was asked for has answered.
+    pub fn note_successor(&mut self) {
+        self.with_bare(BareInstance::note_successor);
+    }
+
+    /// The counter of this instance's last claim. It claims again after a recovery.
+    pub fn epoch(&self) -> u64 {
+        self.bare.ownership.epoch()
     }
 
     /// Has an owner ask where its volume is now, and follow it there.

@@ -6,7 +6,8 @@ use std::mem::replace;
 
 #[derive(Default)]
 pub(super) struct ToldNews {
-    claim: bool,
+    epoch: u64,
+    renewal: bool,
     writes_wait: bool,
     silence: bool,
     end: bool,
@@ -17,17 +18,19 @@ impl ToldNews {
         if let Some(epoch) = bare.claimant().and_then(|it| it.untold_dormancy.take()) {
             return Some(News::StandsBy { epoch });
         }
-        if let Some(record) = &bare.booted
-            && bare.ownership.acked() > 0
-            && !replace(&mut self.claim, true)
-        {
-            return Some(News::Claimed { epoch: record.epoch });
+        let epoch = bare.ownership.epoch();
+        if replace(&mut self.epoch, epoch) != epoch {
+            return Some(News::Claimed { epoch });
         }
         if let Some(digest) = bare.ownership.untold_ack.take() {
             return Some(News::Acked(digest));
         }
         if bare.ended().is_some() {
             return (!replace(&mut self.end, true)).then_some(News::Ended);
+        }
+        let is_renewing = bare.renewal.is_some();
+        if !replace(&mut self.renewal, is_renewing) && is_renewing {
+            return Some(News::Recovered);
         }
         if replace(&mut self.writes_wait, writes_wait) != writes_wait {
             return Some(News::WritesWait(writes_wait));

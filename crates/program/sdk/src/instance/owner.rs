@@ -1,14 +1,15 @@
 //! A key-value volume whose claim is won. It seals and syncs a write, and only then advances to it.
 
-use super::Outputs;
 use super::bare::BareInstance;
 use super::boot::DiskCheck;
 use super::healing::Healing;
 use super::log::Log;
 use super::ownership::Course;
+use super::rivals::{RivalSearch, SearchStep};
+use super::{Output, Outputs};
 use crate::Error;
 use crate::changes::Changes;
-use crate::disk::{DiskReply, DiskResult, Lane, is_shortage};
+use crate::disk::{DiskOp, DiskReply, DiskResult, Lane, is_shortage};
 use crate::format::chain::counter_of;
 use crate::format::entry::KeyChange;
 use crate::store::Store;
@@ -19,6 +20,8 @@ pub(super) struct ServingStore {
     pub store: Store,
     pub log: Log,
     pub healing: Option<Healing>,
+    /// It has the main lane while it lasts.
+    rivals: Option<RivalSearch>,
 }
 
 impl ServingStore {
@@ -27,7 +30,7 @@ impl ServingStore {
         if boot.is_doubted {
             log.repair(out);
         }
-        Self { log, store: boot.loaded.store, healing: None }
+        Self { log, store: boot.loaded.store, healing: None, rivals: None }
     }
 
     /// Applies a transaction's writes. Returns whether there were any.
@@ -59,13 +62,27 @@ impl ServingStore {
     }
 
     pub fn check_files(&mut self, bare: &mut BareInstance) {
-        if bare.check_serving().is_ok() && !bare.ownership.has_failed() && self.healing.is_none() {
+        let is_busy = self.healing.is_some() || bare.renewal.is_some();
+        if bare.check_serving().is_ok() && !bare.ownership.has_failed() && !is_busy {
             self.log.check(&mut self.store, &mut bare.outputs);
         }
     }
 
     /// Starts whatever the disk can start. Returns whether it has nothing left to do.
     pub fn drive(&mut self, bare: &mut BareInstance) -> bool {
+        if let Some(renewal) = &mut bare.renewal {
+            if self.log.disk_is_idle()
+                && let Some(Record { digest, .. }) = renewal.begin_search()
+            {
+                self.rivals = Some(RivalSearch::default());
+                bare.outputs.push_back(Output::Disk(Lane::Main, DiskOp::List { head: digest }));
+            }
+            return false;
+        }
+        if std::mem::take(&mut bare.ownership.is_newly_renewed) && !self.begin_epoch(bare) {
+            bare.end_on(Err(Error::Recovered));
+            return true;
+        }
         if bare.ownership.has_failed() {
             return self.log.abandon(&mut bare.outputs);
         }
@@ -108,7 +125,30 @@ impl ServingStore {
         self.log.is_idle()
     }
 
+    /// No record of the old epoch can be acked any more. So unless the head has all that was done, the state is
+    /// written afresh, as in a healing. Returns whether that can be done.
+    fn begin_epoch(&mut self, bare: &mut BareInstance) -> bool {
+        let ownership = &mut bare.ownership;
+        let is_at_the_head =
+            self.healing.is_none() && self.log.is_idle() && ownership.acked() >= ownership.taken;
+        let can_go_on = self.log.begin_epoch(ownership, is_at_the_head, &mut self.store);
+        ownership.skip_to_the_epoch(is_at_the_head || Bug::RenewalAcksTheBacklog.is_planted());
+        self.healing = (!is_at_the_head).then(|| Healing::begin(bare));
+        can_go_on
+    }
+
     pub fn disk_done(&mut self, lane: Lane, result: DiskResult, bare: &mut BareInstance) {
+        if let Some((search, renewal)) = self.rivals.as_mut().zip(bare.renewal.as_mut()) {
+            let (keys, own) = self.log.keys_and_files();
+            match search.take(result.ok(), keys, own) {
+                SearchStep::Ask(op) => bare.outputs.push_back(Output::Disk(lane, op)),
+                SearchStep::Done(witness) => {
+                    renewal.end_search(|head| witness.is_some_and(|it| it.check(head).is_ok()));
+                    self.rivals = None;
+                }
+            }
+            return;
+        }
         if let Some(layers) = self.log.layers.as_mut().filter(|_| lane == Lane::Merge) {
             return layers.disk_done(result, &mut self.store, bare);
         }

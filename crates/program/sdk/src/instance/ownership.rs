@@ -8,7 +8,9 @@ use crate::format::chain::counter_of;
 use crate::{Error, Refusal, TICK};
 use std::collections::VecDeque;
 use std::io::ErrorKind;
+use std::ops::RangeInclusive;
 use tallyguard_protocol::ids::Digest;
+use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::{Command, Record, WINDOW};
 
 /// How long an owner whose storage has failed waits to tidy up.
@@ -54,6 +56,14 @@ pub(crate) struct Ownership {
     pub(super) held_after: Option<u64>,
     /// The last digest that was acked, until the disk has been told.
     pub(super) untold_ack: Option<Digest>,
+    /// The counter of its last claim. After a renewal it is past the last ack, until the next.
+    epoch: u64,
+    /// The last digest that the mesh was heard to hold.
+    head: Digest,
+    /// A renewal has raised the epoch, and the storage has yet to be told.
+    pub(super) is_newly_renewed: bool,
+    /// Writes took these past their window in an outage. An instance that a recovery lost may have used them too.
+    unowned: Vec<RangeInclusive<u64>>,
     /// The digests that are synced and not yet acked, oldest first.
     synced: VecDeque<Digest>,
     /// The counter of the last advance that was sent.
@@ -69,12 +79,57 @@ pub(crate) struct Ownership {
 }
 
 impl Ownership {
-    pub(super) fn begin(&mut self, &Record { epoch, moves, .. }: &Record) {
+    pub(super) fn begin(&mut self, &Record { epoch, moves, digest, .. }: &Record) {
         assert_eq!(self.watermarks.acked, 0, "an instance wins at most one claim");
-        self.watermarks.acked = epoch;
-        self.taken = epoch;
-        self.advanced = epoch;
-        self.moves = moves;
+        (self.epoch, self.head, self.moves) = (epoch, digest, moves);
+        (self.watermarks.acked, self.taken, self.advanced) = (epoch, epoch, epoch);
+    }
+
+    /// Whether a successor's record is one that this owner's own advances could have left.
+    pub(super) fn could_be_at(&self, record: &Record) -> bool {
+        let is_own = record.digest == self.head || self.synced.contains(&record.digest);
+        (record.epoch == self.epoch || Bug::RenewalIgnoresTheEpoch.is_planted())
+            && (is_own || Bug::RenewalRaisesTheHead.is_planted())
+    }
+
+    /// Takes the answer to request `serial`, which was its second claim. No older advance can land now, so what
+    /// was taken past that head stays unacked until the storage has written it again.
+    pub(super) fn renew(&mut self, record: &Record, serial: u64) {
+        let past_the_window = self.window_end() + 1..=self.taken;
+        self.unowned.extend((!past_the_window.is_empty()).then_some(past_the_window));
+        if self.synced.contains(&record.digest) {
+            self.note_ack(record.digest);
+        }
+        self.synced.clear();
+        (self.epoch, self.advanced, self.moves) = (record.epoch, record.epoch, record.moves);
+        (self.watermarks.confirmed, self.is_newly_renewed) = (Some(serial), true);
+    }
+
+    /// Has the next write count on from the new epoch. If the storage `is_at_the_head`, that is the last ack.
+    pub(super) fn skip_to_the_epoch(&mut self, is_at_the_head: bool) {
+        self.taken = self.epoch;
+        if is_at_the_head {
+            self.watermarks.acked = self.epoch;
+        }
+    }
+
+    pub(super) fn is_unowned(&self, counter: u64) -> bool {
+        self.unowned.iter().any(|range| range.contains(&counter))
+    }
+
+    pub(super) fn epoch(&self) -> u64 {
+        self.epoch
+    }
+
+    /// The mesh's counter, as last heard.
+    pub(super) fn mesh_counter(&self) -> u64 {
+        self.watermarks.acked.max(self.epoch)
+    }
+
+    fn note_ack(&mut self, digest: Digest) {
+        while self.synced.pop_front_if(|it| counter_of(*it) <= counter_of(digest)).is_some() {}
+        (self.head, self.untold_ack) = (digest, Some(digest));
+        self.watermarks.acked = counter_of(digest);
     }
 
     pub fn acked(&self) -> u64 {
@@ -83,13 +138,13 @@ impl Ownership {
 
     /// A claim jumps over one window, so a counter past this one could label two states.
     pub fn window_end(&self) -> u64 {
-        self.watermarks.acked + WINDOW
+        self.mesh_counter() + WINDOW
     }
 
     /// Takes the digest of a state that is durable on the storage.
     pub fn advance(&mut self, digest: Digest) {
         let counter = counter_of(digest);
-        if counter > self.watermarks.acked && self.synced.back() != Some(&digest) {
+        if counter > self.mesh_counter() && self.synced.back() != Some(&digest) {
             let last = self.synced.back().map_or(0, |last| counter_of(*last));
             assert!(last < counter && counter <= self.window_end(), "{counter} is out of order");
             self.synced.push_back(digest);
@@ -233,17 +288,15 @@ impl Ownership {
             return Err(if is_recovered { Error::Recovered } else { Error::Fenced });
         }
         self.moves = record.moves;
-        if record.counter > watermarks.acked {
-            let at = self.synced.iter().position(|digest| *digest == record.digest);
-            let at =
-                at.filter(|_| counter_of(record.digest) == record.counter).ok_or_else(|| {
-                    Refusal::Forked
-                        .because("the mesh holds a write that this instance did not make")
-                })?;
-            self.untold_ack = self.synced.drain(..=at).next_back();
-            watermarks.acked = record.counter;
+        if record.counter > self.mesh_counter() {
+            if counter_of(record.digest) != record.counter || !self.synced.contains(&record.digest)
+            {
+                return Err(Refusal::Forked
+                    .because("the mesh holds a write that this instance did not make"));
+            }
+            self.note_ack(record.digest);
         }
-        watermarks.confirmed = Some(heard.serial);
+        self.watermarks.confirmed = Some(heard.serial);
         self.quiet_ticks = 0;
         Ok(())
     }

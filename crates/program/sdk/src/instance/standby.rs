@@ -32,6 +32,8 @@ pub(super) struct StandbyRole {
     promotion: Option<u64>,
     /// The promotion came while it followed an owner. If another launch has fenced that, it goes first.
     yields_to_a_fence: bool,
+    /// A recovery came during this epoch. Stores miss its owner until that has claimed again, so their word is no promotion.
+    pub awaits_a_renewal: Option<u64>,
     /// The epoch of the last head, if that had no owner, and the ticks since it was first seen so.
     ownerless: Option<(u64, u64)>,
     rest: u32,
@@ -68,6 +70,11 @@ impl StandbyRole {
     pub fn may_take(&self, head: &Record) -> bool {
         self.promotion.is_some_and(|it| it == head.epoch || Bug::PromotionHasNoEpoch.is_planted())
             && (head.owner.is_some() || !self.yields_to_a_fence)
+            && !self.yields_to_a_renewal(head)
+    }
+
+    pub fn yields_to_a_renewal(&self, head: &Record) -> bool {
+        self.awaits_a_renewal == Some(head.epoch)
     }
 
     pub fn note_catch_up(&mut self, new_bytes: usize) {
@@ -90,7 +97,10 @@ impl StandbyRole {
         self.has_heard = true;
         let since = self.ownerless.filter(|it| it.0 == head.epoch).unwrap_or((head.epoch, 0));
         self.ownerless = head.owner.is_none().then_some(since);
-        self.ownerless.is_some_and(|(epoch, ticks)| epoch == 0 || ticks >= timeout_ticks)
+        let is_abandoned =
+            self.ownerless.is_some_and(|(epoch, ticks)| epoch == 0 || ticks >= timeout_ticks);
+        self.awaits_a_renewal.take_if(|_| is_abandoned || head.owner.is_some());
+        is_abandoned
     }
 
     /// The ticks until the next look.

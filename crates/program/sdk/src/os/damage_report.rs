@@ -9,6 +9,8 @@ pub(super) struct DamageReport {
     /// It is told only once the instance knows that it is the owner, and so that no successor did it.
     untold: Option<io::Error>,
     is_healing: bool,
+    /// The files are written afresh after a recovery too, which is no news to the host.
+    has_told_of_damage: bool,
     lacks_room: bool,
     /// The longest that this healing's checkpoint has tried to be, when it filled the disk.
     least_room: u64,
@@ -29,6 +31,7 @@ impl DamageReport {
     pub fn note_attempt(&mut self) {
         self.is_healing = true;
         if let Some(damage) = self.untold.take() {
+            self.has_told_of_damage = true;
             tell_host(format_args!(
                 "warning: the volume is damaged: {damage}. It is healing from memory, and may be \
                  lost if this program ends first"
@@ -67,7 +70,9 @@ impl DamageReport {
     }
 
     pub fn note_end(&mut self) {
-        (self.is_healing, self.lacks_room, self.least_room) = (false, false, 0);
-        tell_host_before_exit("the volume has healed");
+        (self.is_healing, self.least_room) = (false, 0);
+        if std::mem::take(&mut self.has_told_of_damage) | std::mem::take(&mut self.lacks_room) {
+            tell_host_before_exit("the volume has healed");
+        }
     }
 }

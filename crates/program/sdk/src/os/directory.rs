@@ -141,6 +141,9 @@ impl Directory {
     pub fn note(&self, news: News) {
         if news == News::HasShrunk {
             self.has_shrunk.store(true, Ordering::Relaxed);
+        } else if matches!(news, News::Claimed { .. }) {
+            // After a recovery no sync follows the listing.
+            *self.held() = None;
         } else if matches!(news, News::Reserve(_)) || self.segments.get().is_some() {
             self.segments().note(news);
         }

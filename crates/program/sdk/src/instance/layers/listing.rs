@@ -24,6 +24,8 @@ pub(super) struct SegmentListing {
     is_outdated: bool,
     /// The counter of each inventory that is not yet acked, and the files that it dropped.
     unacked: VecDeque<(u64, Vec<FileName>)>,
+    /// The counter of the last inventory that added a segment.
+    added_at: u64,
     /// No head can need these.
     pub dead: Vec<FileName>,
 }
@@ -66,10 +68,16 @@ impl SegmentListing {
         let unread = self.retired.extract_if(.., is_unread).map(|it| it.listed());
         let dropped = unread.chain(self.inherited.drain(..)).map(|it| it.file).collect();
         self.unacked.push_back((counter, dropped));
-        self.unlisted.clear();
+        if self.unlisted.drain(..).count() > 0 {
+            self.added_at = counter;
+        }
         (self.held, self.is_outdated) = (self.retired.len(), false);
         self.look_at_readers();
         runs.files().chain(self.retired.iter().map(RetiredSegment::listed))
+    }
+
+    pub fn is_all_listed_at(&self, counter: u64) -> bool {
+        self.unlisted.is_empty() && self.added_at <= counter
     }
 
     pub fn note_acked(&mut self, acked: u64) {

@@ -336,6 +336,12 @@ impl LayerFiles {
         }
     }
 
+    /// Returns whether the record that ends at `head` lists every segment that is in use.
+    pub fn begin_epoch(&mut self, head: u64, store: &mut Store) -> bool {
+        self.give_up(Lane::Merge, store, None);
+        self.listing.is_all_listed_at(head) || Bug::RenewalKeepsUnlistedSegments.is_planted()
+    }
+
     fn rest(&mut self, store: &mut Store) {
         self.give_up(Lane::Merge, store, None);
         self.is_resting = true;

@@ -1,0 +1,105 @@
+//! An owner claims its volume again in place, once a recovery has replaced its cell.
+//!
+//! It may do only what a boot on its own storage could do. Every claim raises the epoch, so a head with the
+//! owner's own epoch shows that nobody has had the volume since, unless the recovery has lost that claim. The
+//! storage is searched for proof of that, as in a boot. A head that is behind the owner's last ack is never raised.
+//!
+//! | Stage | It waits for | And then |
+//! |---|---|---|
+//! | `Asking` | The successor's record | `Heard`, if that is this owner's to claim |
+//! | `Heard` | The search of the storage to begin | `Searching` |
+//! | `Searching` | Its end | `Claiming`, or `GivingUp` |
+//! | `Claiming` | The record | The owner goes on under its new epoch. |
+//! | `GivingUp` | The record, since what was found may be the work of a rightful successor | The owner ends. |
+
+use super::Outputs;
+use super::channel::{Heard, MeshChannel};
+use super::ownership::Ownership;
+use crate::Error;
+use tallyguard_protocol::planted::Bug;
+use tallyguard_protocol::record::{Command, Record};
+
+#[derive(Clone, Copy, PartialEq)]
+enum RenewalStage {
+    Asking,
+    Heard(Record),
+    Searching(Record),
+    Claiming(Record),
+    GivingUp,
+}
+
+pub(super) struct Renewal {
+    stage: RenewalStage,
+    /// Only an answer to this request, or a later one, belongs to the stage. None until it is asked.
+    since: Option<u64>,
+}
+
+impl Renewal {
+    pub fn begin() -> Self {
+        Self { stage: RenewalStage::Asking, since: None }
+    }
+
+    fn enter(&mut self, stage: RenewalStage) {
+        *self = Self { stage, since: None };
+    }
+
+    /// Whether anything rests on a word of the identity that it is talking to.
+    pub fn has_heard(&self) -> bool {
+        self.stage != RenewalStage::Asking
+    }
+
+    /// Gives the head once. Answer with [`Self::end_search`].
+    pub fn begin_search(&mut self) -> Option<Record> {
+        let RenewalStage::Heard(head) = self.stage else { return None };
+        self.enter(RenewalStage::Searching(head));
+        Some(head)
+    }
+
+    /// `accepts` says whether the storage has nothing against a head.
+    pub fn end_search(&mut self, accepts: impl FnOnce(&Record) -> bool) {
+        if let RenewalStage::Searching(head) = self.stage {
+            self.enter(match accepts(&head) || Bug::RenewalIgnoresTheStorage.is_planted() {
+                true => RenewalStage::Claiming(head),
+                false => RenewalStage::GivingUp,
+            });
+        }
+    }
+
+    pub fn send(&mut self, channel: &mut MeshChannel, out: &mut Outputs) {
+        let command = match self.stage {
+            RenewalStage::Asking | RenewalStage::GivingUp => Command::Head,
+            RenewalStage::Claiming(Record { epoch, digest, .. }) => {
+                Command::Claim { epoch, digest }
+            }
+            RenewalStage::Heard(_) | RenewalStage::Searching(_) => return,
+        };
+        let is_news = *self.since.get_or_insert(channel.next_serial()) == channel.next_serial();
+        channel.ask(command, is_news, out);
+    }
+
+    /// Returns the record once it shows that this launch has won its claim.
+    pub fn hear(
+        &mut self,
+        heard: Heard,
+        ownership: &Ownership,
+        channel: &MeshChannel,
+    ) -> Result<Option<Record>, Error> {
+        if self.since.is_none_or(|since| heard.serial < since) {
+            return Ok(None);
+        }
+        let record = heard.record?;
+        let is_superseded = record.epoch > ownership.epoch();
+        match self.stage {
+            RenewalStage::Claiming(head) if channel.owns(&record) && is_superseded => {
+                let is_that_claim = (record.digest, record.counter) == (head.digest, record.epoch);
+                is_that_claim.then_some(Some(record)).ok_or_else(Error::launch_reused)
+            }
+            _ if is_superseded && !Bug::RenewalIgnoresTheEpoch.is_planted() => Err(Error::Fenced),
+            RenewalStage::Asking if record.owner.is_none() && ownership.could_be_at(&record) => {
+                self.enter(RenewalStage::Heard(record));
+                Ok(None)
+            }
+            _ => Err(Error::Recovered),
+        }
+    }
+}
