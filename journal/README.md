@@ -57,6 +57,8 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Rejoin](rejoin.md) | How does a node come back when its disk may be old? |
 | | [A cell that lives for years](large-cells.md) | What breaks at ten million records? |
 | | [Dormant records](dormant-records.md) | How do checkpoints and rejoins avoid the records that do not change? |
+| | [A surge](surges.md) | How do programs that write too much stay out of their neighbours' way? |
+| | [Carrying on](carrying-on.md) | How does a running owner outlive its cell's recovery? |
 | | [Slow voters](slow-voters.md) | When does a slow disk cost its vote, and how soon is a lost message sent again? |
 | | [The margin after a zone's loss](zone-margin.md) | How do the tools know where a spare must go? |
 | | [One group](one-group.md) | Should a cell run several Raft groups? |

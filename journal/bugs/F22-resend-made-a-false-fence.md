@@ -21,4 +21,4 @@ is refused.
 **Not built.** Keeping the old identity in the record. That changes the replicated state, would not mend records that were
 already rewritten, and would strand programs that cannot follow a recovery though the operator has sent their volumes there.
 
-**Test of that cost.** `known_issue_an_owner_that_sleeps_through_a_move_and_a_new_program_is_fenced`. The instance gets the very same record in both cases.
+**That cost has gone.** Such an owner now [claims again](../carrying-on.md), and takes the cell's `wrong_program` for a fence: `an_owner_that_sleeps_through_a_move_and_a_new_program_is_fenced`.

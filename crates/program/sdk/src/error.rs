@@ -34,7 +34,7 @@ pub enum Error {
     /// Stop. This instance has wiped its keys and state.
     #[error("a newer instance owns the volume; this one must stop")]
     Fenced,
-    /// Exit, so that a supervisor launches the program again. This instance has ended.
+    /// Exit, so that a supervisor launches the program again. This instance could not carry on, and has ended.
     #[error("the cell has been recovered under a new identity; launch the program again")]
     Recovered,
     /// Stop, and tell a person. The host or the deployment is wrong, and a retry will not help.

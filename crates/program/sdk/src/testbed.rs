@@ -131,6 +131,8 @@ pub struct MemoryCell {
     pub sessions: SessionRoot,
     /// Each volume's record. Change it to play a mesh that has lost writes.
     pub volumes: BTreeMap<VolumeId, VolumeState>,
+    /// How many recoveries it has played. Each claim moves a counter into that generation.
+    pub generation: u16,
     responder: Arc<Responder>,
 }
 
@@ -140,7 +142,8 @@ impl MemoryCell {
         let PaperCell { charter, secret, nodes } = testbed.paper_cell();
         let responder =
             Arc::new(Responder::new(&nodes[0], charter.certificate.unverified().clone(), &secret));
-        Self { charter, sessions: SessionRoot::new(&secret), volumes: BTreeMap::new(), responder }
+        let sessions = SessionRoot::new(&secret);
+        Self { charter, sessions, volumes: BTreeMap::new(), generation: 0, responder }
     }
 
     /// Applies a request frame, and returns the reply frame.
@@ -148,7 +151,7 @@ impl MemoryCell {
         let (request, reply_to) = self.sessions.open_request(frame).ok()?;
         let volume_state =
             self.volumes.entry(request.caller.volume).or_insert(VolumeState::Unknown);
-        volume_state.apply(&request.caller.sender, &request.command, 0);
+        volume_state.apply(&request.caller.sender, &request.command, self.generation);
         let mut reply = Vec::new();
         reply_to.seal(Answer::VolumeState(*volume_state), &mut reply);
         Some(reply)

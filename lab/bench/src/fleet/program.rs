@@ -166,6 +166,12 @@ impl Program {
             }
             (_, Event::Receive(envelope)) => {
                 it.inbox.iter().for_each(|to| to.receive(envelope.envelope()));
+                if let Life::Open(volume) = &it.life
+                    && volume.epoch() > self.epoch
+                {
+                    self.epoch = volume.epoch();
+                    cx.note_renewal();
+                }
                 if self.timing.is_some() {
                     // Its acks are counted before the next reply comes with another timing.
                     self.handle(instance, Event::Woken, cx);

@@ -122,6 +122,14 @@ impl Context<'_> {
         self.failure.get_or_insert(error);
     }
 
+    /// An owner has claimed again in place, after a recovery.
+    pub fn note_renewal(&mut self) {
+        if let Some(end) = *self.setup.signals.recovery_applied() {
+            let boots = &mut self.score.results.boots;
+            boots.storm = boots.storm.max(self.now.saturating_sub(end));
+        }
+    }
+
     pub fn note_boot(&mut self, reason: Reason, due: Duration, opened: Duration) {
         self.last_progress = self.now;
         self.setup.signals.booted.fetch_add(1, Relaxed);

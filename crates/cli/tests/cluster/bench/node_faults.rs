@@ -118,8 +118,8 @@ fn a_zone_goes_dark_and_its_programs_boot_in_a_storm() {
 fn every_program_comes_back_from_a_recovery_on_its_old_manifest() {
     let bench = Bench::new(&with_faults(&[r#"at_s = 0.3, kind = "cell-recovery", for_s = 0.2"#]));
     let report = Report(run(&mut bench.command(&["--history", "history"])).ok().json());
-    assert_eq!(report.boots(), [24, 0, 0]);
-    assert!(report.get("boots.storm_s") > 0.0 && report.get("writes.failed") > 0.0);
+    assert_eq!(report.boots(), [0, 0, 0], "none has to boot again");
+    assert!(report.get("boots.storm_s") > 0.0);
     assert_eq!([report.get("violations"), report.get("unbootable")], [0.0; 2]);
     bench.check(&["history"]);
 }

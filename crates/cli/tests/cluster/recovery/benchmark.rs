@@ -14,7 +14,7 @@ traffic = { writes_per_s = 500, reads_per_s = 0, zipf = 0.0 }
 "#;
 
 #[test]
-fn a_benchmarks_programs_come_back_from_an_operators_recovery_with_no_violation() {
+fn a_benchmarks_programs_carry_on_after_an_operators_recovery_with_no_violation() {
     let mesh = three_nodes();
     fs::write(mesh.scratch("workload.toml"), WORKLOAD).unwrap();
     let mut bench = mesh.command(&["bench", "workload.toml", "--json", "--run=once", "--dir=."]);
@@ -31,5 +31,6 @@ fn a_benchmarks_programs_come_back_from_an_operators_recovery_with_no_violation(
 
     let report = bench.join().unwrap().ok().json();
     assert_eq!([&report["violations"], &report["unbootable"]], [0, 0], "{report}");
-    assert_eq!(report["boots"]["ok"], 10, "{report}");
+    assert_eq!(report["writes"]["failed"], 0, "{report}");
+    assert_eq!(report["boots"]["ok"], 0, "{report}");
 }

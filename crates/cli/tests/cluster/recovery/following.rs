@@ -54,26 +54,29 @@ fn assert_told_of_recovery(program: &mut Program) -> Value {
 }
 
 #[test]
-fn idle_and_waiting_programs_exit_and_boot_again_on_their_first_manifest() {
+fn idle_and_waiting_programs_carry_on_and_new_launches_boot_on_their_first_manifest() {
     let mesh = three_nodes();
     mesh.sign_into("first", "kv", "");
+    let mut idle = mesh.launch("first", "kv", "600").booted();
+    let words = ["run", "kv", "--volume=waiting", "--disk=waiting", "--timeout=600"];
+    let mut waiting = Program::start(&mut mesh.command(&words)).booted();
     for generation in 1..=3 {
-        let mut idle = mesh.launch("first", "kv", "60").booted();
-        idle.put("key", &generation.to_string());
-        let mut waiting = mesh.kv("waiting", &mesh.scratch("waiting")).booted();
+        let value = generation.to_string();
+        idle.put("key", &value);
         let written = mesh.cut_power_under(load(&mesh));
         mesh.plan().ok();
         mesh.open_inactive();
-        waiting.send(&json!({"op": "put", "key": "a", "value": "1"}));
+        waiting.send(&json!({"op": "put", "key": "a", "value": value}));
         mesh.finish([1, 2]);
 
-        assert_eq!(assert_told_of_recovery(&mut idle)["in_doubt"], false);
-        assert_eq!(assert_told_of_recovery(&mut waiting)["in_doubt"], true);
-        let mut restarted = mesh.launch("first", "kv", "60").booted();
-        assert_eq!(restarted.get("key"), Some(generation.to_string()));
-        assert_eq!(generation_of(restarted.put("probe", "1")), generation);
+        assert_eq!(waiting.receive().unwrap()["ok"], true);
+        assert_eq!(generation_of(waiting.put("probe", "1")), generation);
+        assert_eq!(idle.get("key"), Some(value));
+        assert_eq!(generation_of(idle.put("probe", "1")), generation);
         assert_kept(&mesh, &written);
     }
+    assert_eq!(mesh.launch("first", "kv", "60").booted().get("key").unwrap(), "3");
+    assert_eq!(mesh.kv("waiting", &mesh.scratch("waiting")).booted().get("a").unwrap(), "3");
 }
 
 #[test]
@@ -91,7 +94,7 @@ fn no_manifest_boots_on_an_abandoned_identity_and_all_pass_over_one_that_was_nev
     never_activated.replace(&mesh.cell().charter_path()).unwrap();
     mesh.sign_into("second", "kv", &format!("--identity {}", never_activated.id()));
     mesh.recover();
-    assert_told_of_recovery(&mut running);
+    assert_eq!(running.get("key").unwrap(), "value");
     for manifests in ["first", "second"] {
         assert_eq!(mesh.launch(manifests, "kv", "60").booted().get("key").unwrap(), "value");
     }
@@ -153,8 +156,7 @@ fn a_volume_that_has_moved_follows_the_recovery_of_either_cell() {
     // It hears of the move back only after the cell that it names has been recovered.
     mesh.operator("order move --volume kv --to main").ok();
     mesh.recover();
-    running.send(&json!({"op": "get", "key": "key"}));
-    assert_told_of_recovery(&mut running);
+    assert_eq!(running.get("key").unwrap(), "2");
     assert_eq!(mesh.launch("first", "kv", "60").booted().get("key").unwrap(), "2");
 }
 
@@ -174,7 +176,16 @@ fn an_owner_that_has_been_idle_since_its_move_hears_of_the_new_cells_recovery() 
             mesh.move_away("kv");
         }
         asleep.iter().for_each(|&pid| signal(pid, Signal::CONT));
-        assert_told_of_recovery(&mut idle);
+        // It claims again with no call to prompt it.
+        let claims = |events: Value| {
+            let events = events["events"].as_array().unwrap().iter();
+            events.filter(|it| it["kind"] == "claimed" && it["volume"] == "kv").count()
+        };
+        let wanted = if is_back_before_it_wakes { 4 } else { 2 };
+        eventually("it claims again", || {
+            (claims(mesh.operator("events --json").ok().json()) == wanted).then_some(())
+        });
+        assert_eq!(idle.get("key").unwrap(), "value");
     }
     assert_eq!(mesh.launch("first", "kv", "60").booted().get("key").unwrap(), "value");
 }

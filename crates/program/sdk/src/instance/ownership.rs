@@ -59,7 +59,7 @@ pub(crate) struct Ownership {
     /// The counter of its last claim. After a renewal it is past the last ack, until the next.
     epoch: u64,
     /// The last digest that the mesh was heard to hold.
-    head: Digest,
+    head: Option<Digest>,
     /// A renewal has raised the epoch, and the storage has yet to be told.
     pub(super) is_newly_renewed: bool,
     /// Writes took these past their window in an outage. An instance that a recovery lost may have used them too.
@@ -81,13 +81,13 @@ pub(crate) struct Ownership {
 impl Ownership {
     pub(super) fn begin(&mut self, &Record { epoch, moves, digest, .. }: &Record) {
         assert_eq!(self.watermarks.acked, 0, "an instance wins at most one claim");
-        (self.epoch, self.head, self.moves) = (epoch, digest, moves);
+        (self.epoch, self.head, self.moves) = (epoch, Some(digest), moves);
         (self.watermarks.acked, self.taken, self.advanced) = (epoch, epoch, epoch);
     }
 
     /// Whether a successor's record is one that this owner's own advances could have left.
     pub(super) fn could_be_at(&self, record: &Record) -> bool {
-        let is_own = record.digest == self.head || self.synced.contains(&record.digest);
+        let is_own = Some(record.digest) == self.head || self.synced.contains(&record.digest);
         (record.epoch == self.epoch || Bug::RenewalIgnoresTheEpoch.is_planted())
             && (is_own || Bug::RenewalRaisesTheHead.is_planted())
     }
@@ -128,7 +128,7 @@ impl Ownership {
 
     fn note_ack(&mut self, digest: Digest) {
         while self.synced.pop_front_if(|it| counter_of(*it) <= counter_of(digest)).is_some() {}
-        (self.head, self.untold_ack) = (digest, Some(digest));
+        (self.head, self.untold_ack) = (Some(digest), Some(digest));
         self.watermarks.acked = counter_of(digest);
     }
 

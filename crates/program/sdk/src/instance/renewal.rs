@@ -15,7 +15,7 @@
 use super::Outputs;
 use super::channel::{Heard, MeshChannel};
 use super::ownership::Ownership;
-use crate::Error;
+use crate::{Error, Refusal};
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::{Command, Record};
 
@@ -87,7 +87,11 @@ impl Renewal {
         if self.since.is_none_or(|since| heard.serial < since) {
             return Ok(None);
         }
-        let record = heard.record?;
+        let record = match heard.record {
+            // The operator has given the volume away, which ends a running owner as a fence does.
+            Err(Error::Alarm { reason: Refusal::WrongProgram, .. }) => return Err(Error::Fenced),
+            record => record?,
+        };
         let is_superseded = record.epoch > ownership.epoch();
         match self.stage {
             RenewalStage::Claiming(head) if channel.owns(&record) && is_superseded => {

@@ -126,8 +126,11 @@ fn a_welcome_by_a_node_that_has_outlived_a_recovery_only_delays_a_boot() {
     rig.programs[program].events.push(Event::Handshake(cell));
     rig.finish_boot(program).unwrap();
 
-    rig.instance(program).cell_recovered();
-    assert!(matches!(rig.instance(program).ended(), Some(Error::Recovered)));
+    // A boot that has heard a head rests on that identity's word.
+    let late = rig.launch(0, Purpose::Serve);
+    while rig.step_where(|event| !event.is_disk()) {}
+    rig.instance(late).cell_recovered();
+    assert!(matches!(rig.instance(late).ended(), Some(Error::Recovered)));
 }
 
 #[test]

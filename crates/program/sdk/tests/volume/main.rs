@@ -20,6 +20,7 @@ mod ports;
 mod quorum_replies;
 mod real_io;
 mod real_segments;
+mod renewals;
 mod rig;
 mod scans;
 mod segment_room;

@@ -3,8 +3,9 @@
 use crate::rig::{Content, Event, Life, Rig, VOLUME, content};
 use rand::Rng;
 use tallyguard_protocol::activation::NotFollowed;
+use tallyguard_protocol::frame::{Answer, unverified_command};
 use tallyguard_protocol::handshake::HandshakeError;
-use tallyguard_protocol::record::{Record, VolumeState};
+use tallyguard_protocol::record::{Command, Record, VolumeState};
 use tallyguard_sdk::Code;
 use tallyguard_sdk::instance::Purpose;
 use tallyguard_sdk::testbed::Files;
@@ -92,14 +93,14 @@ fn another_identity_at_the_new_cell_refuses_a_boot_but_does_not_end_an_owner() {
 
 #[test]
 fn an_owner_that_follows_a_move_straight_into_a_successor_is_not_told_that_it_is_fenced() {
-    for (generation, ending) in [(0, Code::Fenced), (1, Code::Unavailable)] {
+    for (generation, ending) in [(0, Err(Code::Fenced)), (1, Ok(()))] {
         let mut rig = Rig::new(0);
         let owner = rig.boot(0).unwrap();
         let VolumeState::Live(record) = export(&mut rig, 0) else { unreachable!() };
         rig.cells[1].volumes.insert(VOLUME, VolumeState::Live(Record { owner: None, ..record }));
         rig.instance(owner).note_generation(generation);
-        assert_eq!(rig.content(owner).unwrap_err().code(), ending);
-        assert!(rig.instance(owner).ended().is_some());
+        assert_eq!(rig.content(owner).map(drop).map_err(|it| it.code()), ending);
+        assert_eq!(rig.instance(owner).ended().is_some(), ending.is_err());
     }
 }
 
@@ -131,12 +132,21 @@ fn an_owner_that_cannot_reach_the_new_cell_goes_on_once_its_volume_is_back() {
 
 /// `order set-program` clears the owner, just as a recovery does.
 #[test]
-#[should_panic = "it blames a recovery"]
-fn known_issue_an_owner_that_sleeps_through_a_move_and_a_new_program_is_fenced() {
+fn an_owner_that_sleeps_through_a_move_and_a_new_program_is_fenced() {
     let mut rig = Rig::new(0);
     let owner = rig.boot(0).unwrap();
     rig.instance(owner).note_generation(1);
     let VolumeState::Live(record) = export(&mut rig, 0) else { unreachable!() };
     rig.cells[1].volumes.insert(VOLUME, VolumeState::Live(Record { owner: None, ..record }));
-    assert_eq!(rig.content(owner).unwrap_err().code(), Code::Fenced, "it blames a recovery");
+    let (_, read) = rig.start_read(owner);
+    let is_a_claim =
+        |frame: &[u8]| matches!(unverified_command(frame), Some(Command::Claim { .. }));
+    while rig.step_where(|it| !matches!(it, Event::Request(_, frame) if is_a_claim(frame))) {}
+    let Some(Event::Request(_, claim)) = rig.programs[owner].events.pop() else {
+        panic!("no claim")
+    };
+    let mut reply = Vec::new();
+    rig.cells[1].sessions.open_request(&claim).unwrap().1.seal(Answer::WrongProgram, &mut reply);
+    rig.instance(owner).receive(&reply);
+    assert_eq!(rig.wait(owner, read).unwrap_err().code(), Code::Fenced);
 }

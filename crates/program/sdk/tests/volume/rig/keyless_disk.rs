@@ -3,6 +3,7 @@
 use super::VOLUME;
 use std::collections::BTreeMap;
 use tallyguard_layout::{LogScanner, Needs, Unverified};
+use tallyguard_protocol::record::generation_of;
 use tallyguard_sdk::protocol::Digest;
 use tallyguard_sdk::testbed::Files;
 use tallyguard_sdk::{DiskOp, DiskReply, DiskResult, Ends, FileName, News};
@@ -64,7 +65,8 @@ impl KeylessDisk {
     pub fn note(&mut self, program: usize, news: News, files: &mut Files) {
         let head = match news {
             News::Claimed { epoch } => {
-                assert_eq!(self.epochs.insert(program, epoch), None);
+                let before = self.epochs.insert(program, epoch);
+                assert!(before.is_none_or(|it| generation_of(it) < generation_of(epoch)));
                 self.listed_for[&program]
             }
             News::Acked(digest) => digest,

@@ -1,0 +1,61 @@
+//! Owners with copies that carry on after a recovery.
+
+use super::{holds, holds_only_without};
+use crate::copies::story::PATIENCE;
+use crate::rng::ms;
+use tallyguard_protocol::planted::Bug;
+use tallyguard_sdk::{Code, Error};
+
+#[test]
+fn after_a_lossless_recovery_no_program_exits_and_no_standby_takes_over() {
+    holds(|world| {
+        let (owner, _) = world.serve()?;
+        let running = world.running();
+        for _ in 0..2 {
+            let outage = world.rng.up_to(ms(3000));
+            world.mesh.down_until = world.now + outage;
+            world.run_for(outage)?;
+            world.recover(world.mesh.record);
+            world.run_for(ms(3000))?;
+            world.write(owner)?;
+        }
+        match world.running() == running && world.owner() == Some(owner) {
+            true => world.check_history(),
+            false => Err(format!("{:?} run, of {running:?}", world.running())),
+        }
+    });
+}
+
+#[test]
+fn a_standby_takes_over_from_an_owner_that_did_not_outlive_the_recovery() {
+    holds(|world| {
+        let (owner, _) = world.serve()?;
+        world.recover(world.mesh.record);
+        world.kill(owner);
+        world.run_until("a takeover", PATIENCE, |world| world.owner().is_some_and(|it| it != owner))
+    });
+}
+
+#[test]
+fn a_sleeping_owner_does_not_hide_a_recovery_that_lost_its_successors_writes() {
+    holds_only_without(Bug::RenewalIgnoresTheStorage, "claimed again", |world| {
+        let homes = world.homes();
+        let sleeper = world.write_alone(homes[0])?;
+        let (old, wakes_at) = (world.mesh.record, world.now + ms(20_000));
+        world.pause(sleeper, wakes_at);
+        let successor = world.write_alone(homes[1])?;
+        world.kill(successor);
+        world.expects_an_alarm = true;
+        world.recover(old);
+        world.run_for(ms(30_000))?;
+        match (world.owner(), world.programs[sleeper].ended.clone()) {
+            (None, Some(Error::Recovered))
+                if world.refusal_on(homes[2]) == Some(Code::MeshBehind) =>
+            {
+                Ok(())
+            }
+            (Some(_), _) => Err("it has claimed again".into()),
+            (None, ended) => Err(format!("it ended {ended:?}")),
+        }
+    });
+}
