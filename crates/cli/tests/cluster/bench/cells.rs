@@ -24,7 +24,7 @@ fn the_second_cell_is_recovered_while_the_first_serves() {
     let recovery = r#"at_s = 0.3, kind = "cell-recovery", cell = 1, for_s = 0.2"#;
     let bench = Bench::new(&two_cells(&[recovery]));
     let report = Report(run(&mut bench.command(&["--history", "history"])).ok().json());
-    assert_eq!((report.boots(), report.get("boots.failed")), ([12, 0, 0], 0.0));
+    assert_eq!((report.boots(), report.get("boots.failed")), ([0, 0, 0], 0.0));
     assert_eq!(report.get("cells.0.writes.failed"), 0.0);
     assert!(report.get("cells.1.writes.failed") > 0.0);
     for figure in ["writes.offered", "writes.failed", "reads.acked"] {

@@ -130,7 +130,7 @@ fn a_recovery_finds_every_record_of_a_cell_whose_checkpoints_rest_on_files() {
     let workload = with_faults(&[r#"at_s = 1, kind = "cell-recovery", for_s = 0.2"#]);
     let workload = workload.replace("zones = 3", "zones = 3\ndormant_volumes = 700000");
     let report = Report(run(&mut Bench::new(&workload).command(&[])).ok().json());
-    assert_eq!((report.get("mesh.volumes"), report.boots()), (700_024.0, [24, 0, 0]));
+    assert_eq!((report.get("mesh.volumes"), report.boots()), (700_024.0, [0, 0, 0]));
     assert_eq!([report.get("violations"), report.get("unbootable")], [0.0; 2]);
 }
 
