@@ -26,7 +26,7 @@ fn the_second_cell_is_recovered_while_the_first_serves() {
     let report = Report(run(&mut bench.command(&["--history", "history"])).ok().json());
     assert_eq!((report.boots(), report.get("boots.failed")), ([0, 0, 0], 0.0));
     assert_eq!(report.get("cells.0.writes.failed"), 0.0);
-    assert!(report.get("cells.1.writes.failed") > 0.0);
+    assert!(report.get("cells.1.writes.max_ms") >= 200.0, "its writes wait out the outage");
     for figure in ["writes.offered", "writes.failed", "reads.acked"] {
         let of = |cell| report.get(&format!("cells.{cell}.{figure}"));
         assert_eq!(of(0) + of(1), report.get(figure));
