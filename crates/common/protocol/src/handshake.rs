@@ -234,7 +234,7 @@ impl Initiator {
         let pin = Pin { cell: self.pinned.id, signer_serial: self.signer_serial };
         let followed = signed.unverified().check_followed_from(pin, signed.signer_serial());
         followed.map_err(|why| HandshakeError::NotFollowed { pinned: pin.cell, found, why })?;
-        self.predecessors = signed.unverified().predecessors.iter().copied().collect();
+        self.predecessors = signed.unverified().predecessors.clone();
         self.held.take().ok_or(HandshakeError::Unreadable)
     }
 
