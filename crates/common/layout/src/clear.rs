@@ -9,7 +9,8 @@ use crate::{Damage, Inventory};
 pub struct Clear {
     /// Of the record's last write.
     pub counter: u64,
-    /// The last of this instance's writes that had been acked when the record was sealed.
+    /// The last of this instance's writes that had been acked when the record was sealed. In a log that
+    /// repeats the one before it, the first record has that one's last write here.
     pub acked: Option<u64>,
     /// A log's first record has one, and so does each that changes which files are in use.
     pub inventory: Option<Inventory>,
@@ -19,14 +20,23 @@ impl Clear {
     /// Its length with no inventory.
     pub const FIXED_LEN: usize = 16;
 
+    /// Whether a record with this `counter` can name that earlier write as `acked`.
+    pub fn can_name(counter: u64, acked: u64) -> bool {
+        Self::distance(counter, acked).is_some()
+    }
+
+    fn distance(counter: u64, acked: u64) -> Option<u32> {
+        u32::try_from(counter.checked_sub(acked)?).ok().filter(|it| *it > 0)
+    }
+
     /// The fixed part, and the inventory that follows it.
     ///
     /// # Panics
     /// If it could not be decoded again.
     pub fn encode(&self) -> ([u8; Self::FIXED_LEN], Vec<u8>) {
         let distance = self.acked.map_or(0, |acked| {
-            let distance = self.counter.checked_sub(acked).and_then(|it| u32::try_from(it).ok());
-            distance.filter(|it| *it > 0).expect("a record is sealed within a window of an ack")
+            Self::distance(self.counter, acked)
+                .expect("a record is sealed within a window of an ack")
         });
         let inventory = self.inventory.as_ref().map_or_else(Vec::new, Inventory::encode);
         let fixed =

@@ -25,7 +25,7 @@ use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::time::Duration;
-use tallyguard_layout::{Clear, Inventory, Listed, Witness};
+use tallyguard_layout::{Clear, Inventory, Listed, Witness, counter_of};
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::{Record, WINDOW};
@@ -467,8 +467,11 @@ impl Log {
         self.backlog_bytes -= entry_bytes;
         // Its file stays until the next checkpoint or the next launch.
         let is_plain = self.checkpoint.is_none() && unlogged.is_none();
-        if let Some(short) = self.short_log.take().filter(|_| is_plain) {
-            (self.tip, block) = (short.from, short.followed_by(&block));
+        let (mut proved, claimed) = ((acked > self.epoch).then_some(acked), counter_of(self.tip));
+        let may_take_over = is_plain && Clear::can_name(last, claimed);
+        if let Some(short) = self.short_log.take().filter(|_| may_take_over) {
+            // The header no longer proves that the claimed state was acked, so the record must.
+            (self.tip, block, proved) = (short.from, short.followed_by(&block), Some(claimed));
             self.listed.pop();
         }
         self.tip_only_deletes = only_deletes;
@@ -476,8 +479,7 @@ impl Log {
         let inventory = self.inventory_at(last, acked, store);
         let runs = inventory.as_ref().map(|_| store.runs().encode()).unwrap_or_default();
         self.list_bytes = if inventory.is_some() { runs.len() } else { self.list_bytes };
-        let clear =
-            Clear { counter: last, acked: (acked > self.epoch).then_some(acked), inventory };
+        let clear = Clear { counter: last, acked: proved, inventory };
         let mut task = Task::Record;
         let writer = self.writer.get_or_insert_with(|| {
             let log = FileName { counter: first, kind: FileKind::Log };

@@ -1,9 +1,11 @@
 //! Launch after launch deletes a little, on a disk where no checkpoint fits.
 
-use crate::rig::{Content, Event, Rig, verify};
+use crate::rig::{Content, Event, Rig, VOLUME, verify};
+use crate::witness::judged;
 use rand::Rng;
+use tallyguard_protocol::record::{Record, VolumeState};
 use tallyguard_sdk::instance::Purpose;
-use tallyguard_sdk::{DiskOp, FileKind, Options};
+use tallyguard_sdk::{Code, DiskOp, FileKind, Options};
 
 const KEYS: usize = 400;
 
@@ -70,5 +72,33 @@ fn a_crash_at_any_step_of_such_a_launch_keeps_every_earlier_deletion_also_for_a_
         let mut found = rig.content(standby).unwrap();
         in_doubt.into_iter().for_each(|key| _ = (found.remove(&key), content.remove(&key)));
         assert!(found == content, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_recovery_that_loses_such_launches_revives_no_key() {
+    let (mut rig, content) = full(0);
+    let recovered =
+        |head: Record, epoch: u64| Record { counter: epoch, epoch, owner: None, ..head };
+    let mut heads = Vec::new();
+    for (launch, key) in content.keys().take(20).enumerate() {
+        // One that loses nothing still moves the counter further than a record can span.
+        if launch == 14 {
+            let head = recovered(rig.head(), 1 << 40);
+            rig.cells[0].volumes.insert(VOLUME, VolumeState::Live(head));
+        }
+        heads.push(rig.head());
+        let owner = rig.boot(0).unwrap();
+        let ticket = rig.instance(owner).transact(|tx| tx.delete(key)).unwrap().1;
+        rig.wait(owner, ticket).unwrap();
+        rig.settle();
+        rig.programs.clear();
+    }
+    // No file can tell the last write from one in doubt.
+    heads.pop();
+    let files = rig.files(0);
+    for (launch, head) in heads.into_iter().enumerate() {
+        let keys = judged(&mut rig, recovered(head, 2 << 40), &files).map(|it| it.len());
+        assert!(matches!(keys, Err(Code::MeshBehind | Code::Forked)), "launch {launch}: {keys:?}");
     }
 }

@@ -10,7 +10,7 @@ use tallyguard_sdk::testbed::Files;
 use tallyguard_sdk::{Code, FileKind, FileName};
 
 /// Boots and verifies on `files`, against a mesh that was recovered at `head`.
-fn judged(rig: &mut Rig, head: Record, files: &Files) -> Result<Content, Code> {
+pub fn judged(rig: &mut Rig, head: Record, files: &Files) -> Result<Content, Code> {
     let head = Record { owner: None, ..head };
     rig.programs.clear();
     rig.cells[0].volumes.insert(VOLUME, VolumeState::Live(head));
