@@ -152,6 +152,8 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | Speed | [The baseline](baseline.md) | How fast was it before any tuning? |
 | | [Modelling copies](copies-model.md) | Do the planned rules for stores keep every acked write, delete only dead files, and never flap? |
 | | [Who may be a store](groups-of-stores.md) | Where is a group signed, how does a store read heads, and how does a group change? |
+| | [Who says which group a volume has](who-owns-the-group.md) | How do the tools, the stores and old manifests come to agree on it? |
+| | [Noticing lost writes in a group of six](lost-writes-among-spares.md) | Which stores must a boot hear after a recovery? |
 | | [The disk over stores](disk-over-stores.md) | How does a program write to, boot from and take over through its stores, and what does a write cost? |
 | | [The store](stores.md) | How does a party with no key vouch for a copy, mend it from hostile peers, and know when to give it up? |
 | | [Slow host disks](slow-host-disks.md) | What does a slow disk do to a volume with one copy? |

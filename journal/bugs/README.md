@@ -124,13 +124,13 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z144](Z144-stores-asked-a-cell-that-was-gone.md) | A stopped volume's stores asked a cell that was gone, and never mended. | fixed for `cell give-up` | `a_cell_is_not_given_up_while_the_stores_of_a_stopped_volume_need_it` |
 | [Z145](Z145-stores-believe-a-retired-signing-key.md) | Stores believed a retired signing key. | fixed for known volumes | `a_store_has_no_link_with_a_launch_below_its_signer_floor` |
 | [Z146](Z146-stray-files-stop-a-stores-mending.md) | Stray files stop one store's mending. | partly fixed | `a_stray_log_does_not_hide_the_head` |
-| [Z147](Z147-a-lost-record-is-not-counted.md) | `volume copies --fewer-than` omits a volume whose record a recovery has lost. | open | |
+| [Z147](Z147-a-lost-record-is-not-counted.md) | `volume copies --fewer-than` omits a volume whose record a recovery has lost. | fixed | `a_volume_whose_whole_record_was_lost_is_listed_with_no_copies` |
+| [Z180](Z180-a-launch-that-only-reads-leaves-the-old-group-in-power.md) | After drains with no write, dropped hosts can still get a write acked, and lose the volume. | fixed | `a_launch_that_only_reads_shuts_out_the_older_manifests` |
+| [Z181](Z181-the-count-ignores-the-owners-group.md) | `safe-to-stop` says safe, and the writes of an owner with an old manifest then stop. | fixed | `copies_are_counted_in_the_owners_group_and_a_standby_ends_once_its_own_is_replaced` |
+| [Z182](Z182-a-merge-gives-a-volume-a-group-that-lacks-it.md) | A merge gives a volume a group that has none of its files, or lowers its space. | fixed | `a_merge_takes_the_group_that_the_head_names_and_the_greater_space` |
+| [Z183](Z183-signing-copies-too-early-strands-a-volume-of-0.6.md) | A volume of 0.6 that is signed with copies can be neither seeded nor upgraded. | fixed | `a_volume_gets_a_manifest_with_one_copy_until_its_head_names_a_group` |
 | [Z270](Z270-a-group-of-four-outlived-no-zone.md) | In a group of four hosts, no standby took over when the larger zone was lost. | fixed | `a_standby_acks_within_two_seconds_of_a_zones_death_in_a_group_of_any_size` |
 | [Z272](Z272-a-revoked-owner-keeps-its-standbys-out.md) | An idle owner on a revoked host keeps its standbys out. | open | |
-| [Z180](Z180-a-launch-that-only-reads-leaves-the-old-group-in-power.md) | After drains with no write, dropped hosts can still get a write acked, and lose the volume. | fixed, but for an empty volume | a_launch_that_only_reads_shuts_out_the_older_manifests |
-| [Z181](Z181-the-count-ignores-the-owners-group.md) | `safe-to-stop` says safe, and the writes of an owner with an old manifest then stop. | open | |
-| [Z182](Z182-a-merge-gives-a-volume-a-group-that-lacks-it.md) | A merge gives a volume a group that has none of its files, or lowers its space. | open | |
-| [Z183](Z183-signing-copies-too-early-strands-a-volume-of-0.6.md) | A volume of 0.6 that is signed with copies can be neither seeded nor upgraded. | open | |
 | [K101](K101-a-recovery-from-old-logs.md), [A08](A08-log-cut-short.md), [A17](A17-an-abandoned-founding-is-finished.md), [K03](K03-verdicts-counted-only-the-configs-seats.md), [K30](K30-giving-up-a-cell-forgot-its-revocations.md), [K104](K104-a-revocation-missed-a-cell-that-old-tools-moved-to.md), [K105](K105-a-given-up-cell-gave-a-name-a-second-volume.md), [F62](F62-a-withdrawn-revocation-blocks-a-recovery.md), [X113](X113-an-older-sqlite-added-other-digits-to-an-image.md), [A12](A12-fenced-write-stopped-a-loader.md) | Each needs a fact that no surviving party has, a compromised cell, or a wrong word from the operator. | limits | [The page of limits](../../docs/understand/limits.md) names them. |
 
 ## The work on 0.6

@@ -12,4 +12,6 @@ fetch an old head from a frozen home. Two spares are two zones.
 **Fix.** Only a home vouches for an empty volume, and a store tells peers where a head is only while it trusts the head. A boot also counts no receipt from a zone that has a frozen store.
 It would not do for frozen stores to call no spares, since those may stand in before the recovery.
 
+That left a hole while the homes could not be reached, which [a rule for the boot](../lost-writes-among-spares.md) has since closed. It replaced the rule on frozen zones.
+
 **Test.** `spares_do_not_vouch_for_a_head_that_the_homes_know_to_be_behind`

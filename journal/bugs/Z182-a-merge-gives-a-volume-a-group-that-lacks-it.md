@@ -1,6 +1,6 @@
 # A merge gives a volume a group that lacks it, or too little space
 
-Status: open
+Status: fixed
 Found by: reading `Register::unite`, and then on real processes
 
 **How it showed.** Two copies of a mesh directory had the same plan, with two groups. Each signed one name, and chose a different group. The volume ran in group 1, and `config merge --trust` took group 2 without a warning.
@@ -11,6 +11,8 @@ next manifest a write failed with `io`. Signing it with 1 GiB again cured that.
 
 **Cause.** `unite` takes the greater of the two pairs of group and space. That compares the groups first, and takes any higher number for a successor.
 
-**A fix.** Take the greater space by itself. Take the other group only if `StorePlan::latest` leads both to one group, and otherwise refuse the merge, as for a name that was born twice.
+**Fix.** The merge takes the greater space by itself. If the two groups are unrelated, it asks the stores of both which one the head names. If none can say, it refuses, and asks for one launch.
 
-Two directories that have planned different groups under one number are refused, and nothing is written. The manual gives no way on from there.
+Two directories that have planned different groups under one number are still refused, and nothing is written.
+
+**Test.** `a_merge_takes_the_group_that_the_head_names_and_the_greater_space`

@@ -1,7 +1,7 @@
-use crate::args::{Confirm, MachineArg, MeshArg, NodeFilesArg};
+use crate::args::{Confirm, MachineArg, MeshArg, NodeFilesArg, TimeoutArg};
 use crate::output::OutputMode;
 use serde_json::json;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use tallyguard_dev::Throwaway;
 use tallyguard_ops::checkup::{self, NodeFiles};
 use tallyguard_ops::files::config::Name;
@@ -47,6 +47,8 @@ enum Verb {
         trust: bool,
         #[command(flatten)]
         confirm: Confirm,
+        #[command(flatten)]
+        timeout: TimeoutArg,
     },
 }
 
@@ -59,18 +61,14 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             let text = format!("{target:?} has the {files} files that a machine needs");
             Ok(output.print(&json!({"ok": true, "files": files}), text)?)
         }
-        Verb::Merge { copy, trust, confirm } => merge(&mesh, &copy, trust, &confirm, output),
+        Verb::Merge { copy, trust, confirm, timeout } => {
+            let planned = merge::plan(&mesh, &copy, trust, timeout.timeout)?;
+            merge(planned, &confirm, output)
+        }
     }
 }
 
-fn merge(
-    mesh: &MeshDir,
-    copy: &Path,
-    trust: bool,
-    confirm: &Confirm,
-    output: OutputMode,
-) -> anyhow::Result<()> {
-    let mut merge = merge::plan(mesh, copy, trust)?;
+fn merge(mut merge: merge::Merge, confirm: &Confirm, output: OutputMode) -> anyhow::Result<()> {
     if !merge.unsigned_floors.is_empty() {
         let meaning = format!(
             "The copy says that these orders were given, and nothing proves it. The next recovery \

@@ -9,6 +9,7 @@ use tallyguard_ops::files::config::{ByteSize, Name};
 use tallyguard_ops::records::register::Register;
 use tallyguard_ops::stores::counting::{self, CopyCount};
 use tallyguard_ops::stores::hosts::StoreHosts;
+use tallyguard_ops::stores::outdated;
 use tallyguard_ops::stores::plan::StorePlan;
 use tallyguard_ops::stores::planner::{self, Replanning};
 use tallyguard_ops::stores::signing::{GroupLoads, capacity_of};
@@ -32,11 +33,17 @@ pub struct Args {
 enum Verb {
     /// Give each new host a group, and give another the place of each that is gone, draining or revoked.
     ///
-    /// It asks no machine, and moves no volume. A volume goes to its new group once it has been signed and
-    /// launched again.
-    Plan,
-    /// List the volumes whose group has been replaced since they were signed, one on each line.
-    Outdated,
+    /// It moves no volume. A volume goes to its new group once it has been signed and launched again, and a
+    /// group changes no further until the stores say that all its volumes have.
+    Plan {
+        #[command(flatten)]
+        timeout: TimeoutArg,
+    },
+    /// List the volumes that have yet to leave a group which has been replaced, one on each line.
+    Outdated {
+        #[command(flatten)]
+        timeout: TimeoutArg,
+    },
     /// Exit 0 if every volume that these hosts keep could go on without them, and 3 if not.
     ///
     /// It reserves nothing, so stop the hosts of only one zone at a time.
@@ -54,8 +61,8 @@ enum Verb {
 pub fn run(args: Args, output: OutputMode) -> Result<()> {
     let mesh = args.mesh.open()?;
     match args.verb {
-        Verb::Plan => plan(&mesh, output),
-        Verb::Outdated => outdated(&mesh, output),
+        Verb::Plan { timeout } => plan(&mesh, timeout.timeout, output),
+        Verb::Outdated { timeout } => list_outdated(&mesh, timeout.timeout, output),
         Verb::SafeToStop { hosts, wait, timeout: TimeoutArg { timeout } } => {
             let patience = if wait { timeout } else { Duration::ZERO };
             retry(patience, || safe_to_stop(&mesh, &hosts, timeout, output))
@@ -63,8 +70,8 @@ pub fn run(args: Args, output: OutputMode) -> Result<()> {
     }
 }
 
-fn plan(mesh: &MeshDir, output: OutputMode) -> Result<()> {
-    let Replanning { plan, added, replaced, stuck, free } = planner::replan(mesh)?;
+fn plan(mesh: &MeshDir, timeout: Duration, output: OutputMode) -> Result<()> {
+    let Replanning { plan, added, replaced, stuck, free } = planner::replan(mesh, timeout)?;
     if plan.current().next().is_none() {
         return Err(invalid!(
             "a group needs a [[host]] in each of three zones, and the config lacks them"
@@ -114,13 +121,11 @@ fn plan(mesh: &MeshDir, output: OutputMode) -> Result<()> {
     Ok(output.print(&report, lines.join("\n"))?)
 }
 
-fn outdated(mesh: &MeshDir, output: OutputMode) -> Result<()> {
-    let (plan, mut names) = (StorePlan::read(&mesh.path)?, Vec::new());
-    for volume in Register::read(&mesh.path)?.with_copies()? {
-        let is_outdated = plan.latest(volume.copies.group)?.number != volume.copies.group;
-        names.extend(is_outdated.then_some(volume.name));
-    }
-    names.sort();
+fn list_outdated(mesh: &MeshDir, timeout: Duration, output: OutputMode) -> Result<()> {
+    let (plan, volumes) =
+        (StorePlan::read(&mesh.path)?, Register::read(&mesh.path)?.with_copies()?);
+    let outdated = outdated::among(mesh, &plan, volumes, timeout)?;
+    let names = Vec::from_iter(outdated.into_iter().map(|volume| volume.name));
     Ok(output.print(&json!({"volumes": names}), names.join("\n"))?)
 }
 

@@ -141,6 +141,8 @@ pub struct CopyStatus {
     pub head: Option<Digest>,
     /// None if it holds that head.
     pub lacks: Option<Shortfall>,
+    /// The group that is named by the last head whose record the store has had.
+    pub group: Option<GroupId>,
     /// What its files take.
     pub bytes: u64,
     /// The signed quota.
@@ -168,6 +170,8 @@ pub enum LinkRefusal {
     DiskFailed,
     /// The caller has broken a rule or a limit of this crate.
     BadRequest,
+    /// The head names a later group than the standby's manifest, so that could never take over.
+    GroupIsReplaced,
 }
 
 impl fmt::Display for Shortfall {
@@ -196,6 +200,7 @@ impl fmt::Display for LinkRefusal {
             Self::Destroyed => "the volume is destroyed",
             Self::DiskFailed => "the store's disk has failed or has lost files",
             Self::BadRequest => "the store was sent a message that breaks its rules",
+            Self::GroupIsReplaced => "the volume has gone to a later group of stores",
         })
     }
 }

@@ -18,6 +18,7 @@ fn the_largest_messages_decode() {
     let request = append(1 << 60, MAX_PIECE);
     assert_eq!(ToStore::decode(&request.encode()), Ok(request));
     let status = CopyStatus {
+        group: None,
         volume: VOLUME,
         head: Some(Digest([2; 32])),
         lacks: Some(Shortfall::Behind),

@@ -99,7 +99,7 @@ pub(super) fn start(
     if dir.config.hosts.is_empty() {
         return Ok(Vec::new());
     }
-    planner::replan(dir)?;
+    planner::replan(dir, crate::STARTUP_TIMEOUT)?;
     // The binary may have been rebuilt since the last start. The security version must not fall.
     let manifest = store_manifest_path(&dir.path);
     let earlier = SignedManifest::load_if_sound(&manifest)?;

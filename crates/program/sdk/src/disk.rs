@@ -25,6 +25,9 @@ pub enum DiskOp {
         /// The digest that the boot is looking for. A disk that checks files with `tallyguard-layout`
         /// may list only those that it needs.
         head: Digest,
+        /// A recovery may have put that head back, and nobody has claimed the volume since. A disk that is
+        /// spread over several places must ask enough of them to find any later write that was acked.
+        is_recovered: bool,
     },
     /// Answered with [`DiskReply::Bytes`]: short at the end of a file, empty if there is none.
     Read {

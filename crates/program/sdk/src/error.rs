@@ -120,7 +120,8 @@ pub enum Stall {
     Contested,
     /// A boot of a volume with copies timed out, since stores in two zones did not give receipts for its state.
     #[error(
-        "stores in two zones did not give receipts for the volume in time; see `tallyguard volume copies`"
+        "stores in two zones did not give receipts for the volume in time, or after a recovery not \
+         every store of two zones answered; see `tallyguard volume copies`"
     )]
     TooFewStores,
     /// Too many earlier writes still wait for the disk or the mesh.

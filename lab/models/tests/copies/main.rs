@@ -5,4 +5,6 @@
 
 mod deletion;
 mod durability;
+mod groups;
+mod lost_writes;
 mod takeover;

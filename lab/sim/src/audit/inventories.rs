@@ -64,7 +64,7 @@ impl Inventories {
     fn take_op(&mut self, id: ProgramId, volume: VolumeId, op: &DiskOp) -> Checked {
         let writing = self.writers.entry(id).or_default();
         match *op {
-            DiskOp::List { head } => writing.head = Some(head),
+            DiskOp::List { head, .. } => writing.head = Some(head),
             DiskOp::Sync(ref files) => writing.sources = files.names(),
             DiskOp::Append { file, offset, ref bytes, ends } if file.kind == FileKind::Log => {
                 writing.log.take_if(|_| offset == 0);

@@ -57,12 +57,13 @@ impl CopiesWorld {
         }
         self.time_out_if_cut(link);
         let machine = self.hosts[self.programs[program].host].machine;
+        let volume = self.programs[program].volume.clone();
         let peer = LinkPeer::Program(Box::new(ProgramPeer {
             machine,
-            zone: self.volume.group().zone_of(machine).expect("it is of the group"),
+            zone: volume.group().zone_of(machine).expect("it is of the group"),
             launch: owner_id(program),
             security_version: 1,
-            volume: self.volume.clone(),
+            volume,
         }));
         self.carry(link, LinkWay::ToTheStore, move |world| {
             world.links[link].number = world.stores.connect(world.now, store, peer);

@@ -72,9 +72,12 @@ impl CopiesWorld {
         };
         self.cross(id, move |world| {
             let session = world.mesh.sessions.session(caller);
-            world.programs[id].generation.get_or_insert(world.mesh.generation);
+            let generation = *world.programs[id].generation.get_or_insert(world.mesh.generation);
             world.cross(id, move |world| {
-                world.drive(id, move |it| it.instance.handshake_done(cell, Ok(session)));
+                world.drive(id, move |it| {
+                    it.instance.note_generation(generation);
+                    it.instance.handshake_done(cell, Ok(session));
+                });
             });
         });
     }

@@ -8,6 +8,7 @@ use crate::rng::ms;
 use crate::world::log;
 use std::collections::BTreeMap;
 use std::time::Duration;
+use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_sdk::copies::{BEAT_INTERVAL, BlockTicket, CopiesCore, CopiesOutput};
 use tallyguard_sdk::instance::{Instance, Launch, Output, Purpose};
 use tallyguard_sdk::{DiskOp, Ends, Error, FileKind, Lane, TICK};
@@ -20,6 +21,8 @@ pub struct LaunchCores {
 pub struct CopiedProgram {
     pub host: usize,
     pub purpose: Purpose,
+    /// Its manifest.
+    pub volume: CopiedVolume,
     /// None once it is dead.
     pub cores: Option<Box<LaunchCores>>,
     /// Why it ended by itself.
@@ -60,6 +63,7 @@ impl CopiesWorld {
         self.programs.push(CopiedProgram {
             host,
             purpose,
+            volume: self.volume.clone(),
             cores: Some(Box::new(LaunchCores { instance, copies })),
             ended: None,
             generation: None,

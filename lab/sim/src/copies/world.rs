@@ -77,6 +77,7 @@ pub struct CopiesWorld {
     pub plan: CopiesPlan,
     pub rng: SeededRng,
     pub now: Duration,
+    /// The manifest that new launches have.
     pub volume: CopiedVolume,
     pub mesh: OneRecordMesh,
     pub hosts: Vec<GroupHost>,
@@ -101,16 +102,18 @@ pub struct CopiesWorld {
 
 /// Signing takes longer than a seed, so there is one volume for each size of group.
 fn volume_on(hosts: usize) -> CopiedVolume {
-    static VOLUMES: LazyLock<[CopiedVolume; 4]> = LazyLock::new(|| {
-        [3, 4, 5, 6].map(|hosts| {
-            let cell = CellRef { route: Route([1; 8]), id: CellId([1; 32]) };
-            let manifest = Testbed::program_manifest(keys::rules(0, 3, 0).origin(), cell, "copied");
-            let group = TESTBED.group(1, &Vec::from_iter(0..hosts));
-            let signed = TESTBED.signer.sign(Testbed::with_copies(manifest, group, 1 << 30));
-            CopiedVolume::verify(&signed, &TESTBED.authority).expect("the testbed signed it")
-        })
-    });
+    static VOLUMES: LazyLock<[CopiedVolume; 4]> =
+        LazyLock::new(|| [3, 4, 5, 6].map(|hosts| signed_for(1, &Vec::from_iter(0..hosts))));
     VOLUMES[hosts - 3].clone()
+}
+
+/// The volume's manifest for the group with this number, on these hosts.
+pub fn signed_for(number: u32, hosts: &[u64]) -> CopiedVolume {
+    let cell = CellRef { route: Route([1; 8]), id: CellId([1; 32]) };
+    let manifest = Testbed::program_manifest(keys::rules(0, 3, 0).origin(), cell, "copied");
+    let group = TESTBED.group(number, hosts);
+    let signed = TESTBED.signer.sign(Testbed::with_copies(manifest, group, 1 << 30));
+    CopiedVolume::verify(&signed, &TESTBED.authority).expect("the testbed signed it")
 }
 
 impl CopiesWorld {

@@ -31,7 +31,7 @@ pub fn run(mesh: &MeshDir, args: Args, timeout: Duration, output: OutputMode) ->
     }
     check_is_whole(&mesh.path)?;
     let mut counts = counting::count(mesh, Register::read(&mesh.path)?.with_copies()?, timeout)?;
-    counts.retain(CopyCount::is_live);
+    counts.retain(|count| count.is_live() || count.is_lost());
     let (live, least) = (counts.len(), args.fewer_than.unwrap_or_default());
     counts.retain(|count| count.holders().count() < least);
     let row = |count: &CopyCount| {
@@ -51,6 +51,7 @@ fn state_of(count: &CopyCount) -> &'static str {
     match count.state {
         VolumeState::Live(_) => "live",
         VolumeState::Destroyed => "destroyed",
+        _ if count.is_lost() => "lost",
         VolumeState::Unknown | VolumeState::Moved { .. } => "unknown",
     }
 }
@@ -69,16 +70,21 @@ fn report(count: &CopyCount, hosts: &StoreHosts) -> Value {
         "state": state_of(count),
         "copies": count.holders().count(),
         "zones": count.zones_without(&[]),
-        "group": count.volume.copies.group,
+        "group": count.group,
+        "signed_group": count.volume.copies.group,
         "space": count.volume.copies.space,
         "serving": count.owner().map(|machine| hosts.name_of(machine)),
-        "stores": Vec::from_iter(count.stores.iter().map(store)),
+        "stores": Vec::from_iter(count.stores.iter().filter(|_| count.is_live() || count.is_lost()).map(store)),
     })
 }
 
 fn describe(count: &CopyCount, hosts: &StoreHosts) -> String {
     let name = &count.volume.name;
-    if !count.is_live() {
+    if count.is_lost() {
+        return format!(
+            "volume {name:?} is unknown in its cell, but its stores have acked writes: a recovery has lost its record"
+        );
+    } else if !count.is_live() {
         return format!("volume {name:?} is {} in its cell, so it has no copies", state_of(count));
     }
     let row = |store: &CountedStore| {
@@ -90,11 +96,18 @@ fn describe(count: &CopyCount, hosts: &StoreHosts) -> String {
             Vec::from_iter(store.lacks.as_deref().into_iter().chain(serves)).join("; "),
         ]
     };
+    let (group, signed) = (count.group, count.volume.copies.group);
+    let lag = (group != signed).then(|| {
+        format!(
+            "\nit is still in group {group}; launch the manifest that was signed for group {signed}"
+        )
+    });
     format!(
-        "volume {name:?} has {} copies in {} zones, and a space of {}\n{}",
+        "volume {name:?} has {} copies in {} zones, and a space of {}\n{}{}",
         count.holders().count(),
         count.zones_without(&[]),
         ByteSize(count.volume.copies.space),
-        table(["MACHINE", "HOLDS", "SIZE", "NOTE"], count.stores.iter().map(row))
+        table(["MACHINE", "HOLDS", "SIZE", "NOTE"], count.stores.iter().map(row)),
+        lag.unwrap_or_default()
     )
 }

@@ -2,10 +2,11 @@
 
 mod cells;
 mod clients;
+mod groups;
 mod losses;
 mod manual;
 pub mod mending;
-mod signing;
+pub mod signing;
 mod space;
 mod spills;
 mod takeovers;

@@ -4,18 +4,18 @@ use super::{await_copies, kv_on, on_host, with_hosts};
 use crate::support::{BINARY, Mesh, Outcome, Program, eventually, run};
 use serde_json::Value;
 
-fn sign(mesh: &Mesh, flags: &str) -> Outcome {
+pub fn sign(mesh: &Mesh, flags: &str) -> Outcome {
     let fixed = ["manifest", "program", "--name", "kv", "--image", BINARY, "--out", "manifests"];
     let mut command = mesh.command(&fixed);
     command.args(["--security-version", "1"]).args(flags.split(' '));
     run(command.args(["--", "enclave", "kv"]))
 }
 
-fn json_of(mesh: &Mesh, words: &str) -> Value {
+pub fn json_of(mesh: &Mesh, words: &str) -> Value {
     run(mesh.command(&Vec::from_iter(words.split(' '))).arg("--json")).ok().json()
 }
 
-fn edit_config(mesh: &Mesh, edit: impl FnOnce(String) -> String) {
+pub fn edit_config(mesh: &Mesh, edit: impl FnOnce(String) -> String) {
     let path = mesh.dir.join("tallyguard.toml");
     std::fs::write(&path, edit(std::fs::read_to_string(&path).unwrap())).unwrap();
 }

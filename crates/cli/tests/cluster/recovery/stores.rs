@@ -1,23 +1,32 @@
 //! A recovery in which every host gave an old log, as the stores see it.
 
 use crate::copies::mending::{await_equal_copies, await_metric, contents, shelf, write};
-use crate::copies::{on_host, with_hosts};
-use crate::support::{Load, Program, Signal, freeze, signal};
+use crate::copies::signing::json_of;
+use crate::copies::{await_copies, kv_on, on_host, with_hosts};
+use crate::support::{Load, Local, Program, Signal, copy_files, eventually, freeze, signal};
+
+/// Loses all that `later` writes.
+fn recover_from_old_logs<T>(mesh: &Local, later: impl FnOnce() -> T) -> T {
+    let pids = Vec::from_iter((0..3).map(|seat| mesh.node_pid(seat)));
+    pids.iter().for_each(|&pid| freeze(pid));
+    let old_logs = mesh.copy_disks();
+    pids.iter().for_each(|&pid| signal(pid, Signal::CONT));
+    let outcome = later();
+    mesh.cut_power_under(Load::start([]));
+    mesh.restore_disks(&old_logs, 0..3);
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+    outcome
+}
 
 #[test]
 fn stores_keep_every_file_after_a_recovery_that_has_lost_writes() {
     let mesh = with_hosts(3);
     write(&mesh, 0);
-    let pids = Vec::from_iter((0..3).map(|seat| mesh.node_pid(seat)));
-    pids.iter().for_each(|&pid| freeze(pid));
-    let old_logs = mesh.copy_disks();
-    pids.iter().for_each(|&pid| signal(pid, Signal::CONT));
-    write(&mesh, 1);
-    let (files, shelves) = (await_equal_copies(&mesh), [0, 1, 2].map(|host| shelf(&mesh, host)));
-    mesh.cut_power_under(Load::start([]));
-    mesh.restore_disks(&old_logs, 0..3);
-    mesh.plan().ok();
-    mesh.sign_and_apply();
+    let (files, shelves) = recover_from_old_logs(&mesh, || {
+        write(&mesh, 1);
+        (await_equal_copies(&mesh), [0, 1, 2].map(|host| shelf(&mesh, host)))
+    });
 
     // One store has only its disk to go by.
     mesh.local.hosts()[0].start().unwrap();
@@ -27,4 +36,42 @@ fn stores_keep_every_file_after_a_recovery_that_has_lost_writes() {
         let kept = contents(shelf).unwrap();
         assert!(files.iter().all(|(name, bytes)| name == "manifests" || kept[name] == *bytes));
     }
+}
+
+#[test]
+fn spares_with_the_old_state_do_not_hide_lost_writes_while_the_homes_are_away() {
+    let mesh = with_hosts(6);
+    write(&mesh, 0);
+    await_copies(&mesh, "ledger", 3);
+    let names = json_of(&mesh, "volume homes ledger")["homes"].take();
+    let is_home = |host: &usize| names.as_array().unwrap().contains(&format!("host-{host}").into());
+    let (homes, spares): (Vec<_>, Vec<_>) = (0..6).partition(is_home);
+    let hosts = mesh.local.hosts();
+    for &spare in &spares {
+        hosts[spare].kill();
+        std::fs::remove_dir_all(shelf(&mesh, spare)).unwrap();
+        copy_files(&shelf(&mesh, homes[0]), &shelf(&mesh, spare));
+    }
+    recover_from_old_logs(&mesh, || write(&mesh, 1));
+
+    homes.iter().for_each(|&home| hosts[home].kill());
+    spares.iter().for_each(|&spare| hosts[spare].start().unwrap());
+    await_copies(&mesh, "ledger", 3);
+    let mut boot = on_host(&mesh, "kv", "ledger", spares[0]);
+    Program::start(boot.args(["--timeout", "2"])).refused("unavailable", 3);
+    homes.iter().for_each(|&home| hosts[home].start().unwrap());
+    Program::start(&mut on_host(&mesh, "kv", "ledger", spares[0])).refused("mesh_behind", 5);
+}
+
+#[test]
+fn a_volume_whose_whole_record_was_lost_is_listed_with_no_copies() {
+    let mesh = with_hosts(3);
+    recover_from_old_logs(&mesh, || {
+        kv_on(&mesh, "ledger", 0).put("key", "value");
+        await_copies(&mesh, "ledger", 3);
+    });
+    let listed = eventually("its stores have heard of the recovery", || {
+        json_of(&mesh, "volume copies --fewer-than 3")["volumes"].get(0).cloned()
+    });
+    assert_eq!((listed["state"].as_str(), listed["copies"].as_u64()), (Some("lost"), Some(0)));
 }

@@ -112,6 +112,10 @@ impl HeadWatch {
         around.outputs.push_back(StoreOutput::ReadHead { volume, ticket });
     }
 
+    pub fn is_asking(&self) -> bool {
+        self.open.is_some()
+    }
+
     pub fn awaits(&self, ticket: u64) -> bool {
         self.open.as_ref().is_some_and(|open| open.ticket <= ticket)
     }

@@ -287,6 +287,12 @@ impl Replica {
     }
 
     pub(super) fn tell_standbys(&mut self, around: &mut Surroundings, wake: &mut NextWake) {
+        let settled = self.manifests.settled;
+        let is_outdated =
+            |it: &LinkedLaunch| it.watches() && !it.manifest.group_id().may_replace(settled);
+        while let Some((&link, _)) = self.launches.iter().find(|it| is_outdated(it.1)) {
+            self.refuse(link, LinkRefusal::GroupIsReplaced, around);
+        }
         let Some(head) =
             self.heads.known.filter(|_| self.launches.values().any(LinkedLaunch::watches))
         else {

@@ -116,7 +116,7 @@ impl Replica {
         around: &Surroundings,
     ) {
         self.scrub(around);
-        if self.heads.digest().is_none_or(|known| counter_of(known) < counter_of(head)) {
+        if self.heads.digest() != Some(head) {
             self.heads.poll_soon();
         }
         let (look, deadline) = (self.looks.want(), around.now + COUNT_PATIENCE);
@@ -141,7 +141,11 @@ impl Replica {
                     group.filter(|_| lacks.is_none()).map(|group| Cover { group, has_owner });
                 around.answer(question.link, 0, FromStore::Covered { id, volume: self.id, cover });
             } else {
-                let status = Some(self.status(around.now));
+                let mut status = self.status(around.now);
+                // The store may have the head's record, and not yet know that it was acked.
+                let named = self.files.find(question.head).and_then(|it| it.inventory.group);
+                status.group = named.or(status.group);
+                let status = Some(status);
                 around.answer(
                     question.link,
                     0,
@@ -154,6 +158,14 @@ impl Replica {
     fn lack_for_a_tool(&mut self, head: Digest) -> Option<Shortfall> {
         let has_a_later = self.whole_at.is_some_and(|it| it.0 > counter_of(head));
         let is_later = self.heads.digest().is_none_or(|it| counter_of(it) < counter_of(head));
+        // With no owner, an earlier head than the store's may be one that a recovery has put back.
+        if !is_later
+            && self.heads.digest() != Some(head)
+            && self.heads.is_asking()
+            && self.owners_machine().is_none()
+        {
+            return Some(Shortfall::Mending);
+        }
         match self.verdict_on(head) {
             Err(Shortfall::Passed) if is_later && self.launches.is_empty() => {
                 Some(Shortfall::Behind)

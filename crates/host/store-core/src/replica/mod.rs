@@ -455,6 +455,7 @@ impl Replica {
             head,
             lacks: (self.trouble().or_else(|| (!is_whole).then(shortfall)))
                 .or(self.has_suspects().then_some(Shortfall::Mending)),
+            group: self.manifests.settled,
             bytes: self.bytes(),
             space: self.manifests.space(),
             owner: self.owners_machine(),

@@ -5,16 +5,19 @@ use super::{Hints, Release, check_size};
 use crate::asking::copies_level::check_serves_copies;
 use crate::asking::leader::Leader;
 use crate::files::keys::check_may_sign;
-use crate::records::register::{Home, Register, SignedCopies};
+use crate::records::register::{Home, Register, RegisteredCopies, SignedCopies};
+use crate::stores::counting;
 use crate::stores::plan::StorePlan;
-use crate::stores::signing::{GroupChooser, store_floors};
+use crate::stores::signing::{CopiesWanted, GroupChooser, store_floors};
 use crate::{MeshDir, invalid};
 use anyhow::Result;
 use std::collections::{BTreeMap, BTreeSet, btree_map};
+use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::group::{Copies, StoreFloors};
-use tallyguard_protocol::ids::Hash;
+use tallyguard_protocol::ids::{Digest, Hash};
 use tallyguard_protocol::manifest::{Manifest, Role, STORE_PROGRAM, SignedManifest};
+use tallyguard_protocol::record::VolumeState;
 
 pub const STORE_ARGS: [&str; 2] = ["enclave", "store"];
 
@@ -58,10 +61,30 @@ pub(super) fn check(
 ) -> Result<()> {
     let mut chooser = GroupChooser::new(mesh, hints.copies)?;
     let (mut groups, mut cells_of_new_copies) = (BTreeSet::new(), BTreeSet::new());
+    let (serial, mut going_back) = (signer.delegation.unverified().serial, Vec::new());
     for volume in volumes {
         let entry = register.get(volume)?;
         let before = entry.as_ref().and_then(|entry| entry.copies);
-        let Some(copies) = chooser.choose(register, volume, before)? else { continue };
+        let known = entry.as_ref().zip(before);
+        let Some(copies) = chooser.choose(register, volume, before)? else {
+            let known = known.filter(|_| hints.copies == CopiesWanted::One);
+            going_back.extend(known.map(|(it, copies)| RegisteredCopies {
+                name: volume.clone(),
+                home: it.home,
+                copies,
+            }));
+            continue;
+        };
+        // Groups are ordered by their keys first, so the newer key's earlier group would outrank this one.
+        if let Some((entry, _)) =
+            known.filter(|it| copies.group != it.1.first_group && serial < it.0.signer_serial)
+        {
+            return Err(invalid!(
+                "volume {volume:?} has changed its group, and has been signed with a key of serial {}; \
+                 sign it with that key or a later one",
+                entry.signer_serial
+            ));
+        }
         check_may_sign(signer, format_args!("copies of the volume {volume:?}"), |_| false)?;
         groups.insert(copies.group);
         if before.is_none() {
@@ -69,6 +92,7 @@ pub(super) fn check(
             cells_of_new_copies.extend(kept_by.unwrap_or_else(|| birthplaces.for_name(volume)));
         }
     }
+    check_await_their_copies(mesh, going_back, hints.timeout)?;
     let plan = StorePlan::read(&mesh.path)?;
     for group in groups {
         let store_floors = StoreFloors { security_version: u32::MAX, signer_serial: u32::MAX };
@@ -82,6 +106,22 @@ pub(super) fn check(
     cells_of_new_copies.into_iter().map(|lineage| lineage.route()).try_for_each(check)
 }
 
+/// A volume that was signed with copies gets a manifest with one only while its data is still on one disk.
+fn check_await_their_copies(
+    mesh: &MeshDir,
+    volumes: Vec<RegisteredCopies>,
+    timeout: Duration,
+) -> Result<()> {
+    for count in counting::count(mesh, volumes, timeout)? {
+        let has_data = matches!(count.state, VolumeState::Live(it) if it.digest != Digest::EMPTY);
+        if count.is_named || !has_data {
+            let name = count.volume.name;
+            return Err(invalid!("volume {name:?} has copies, and cannot go back to one"));
+        }
+    }
+    Ok(())
+}
+
 /// What each volume's manifest is to say, given its entry in the register.
 pub(super) fn to_sign(
     mesh: &MeshDir,
@@ -90,7 +130,7 @@ pub(super) fn to_sign(
 ) -> Result<Vec<Option<Copies>>> {
     let (plan, mut floors) = (StorePlan::read(&mesh.path)?, BTreeMap::new());
     let in_full = |(home, copies): (&Home, &Option<SignedCopies>)| {
-        let Some(SignedCopies { group, space }) = *copies else { return Ok(None) };
+        let Some(SignedCopies { group, space, .. }) = *copies else { return Ok(None) };
         let store_floors = match floors.entry(home.kept_by) {
             btree_map::Entry::Occupied(known) => *known.get(),
             btree_map::Entry::Vacant(place) => {

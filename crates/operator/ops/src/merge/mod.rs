@@ -4,6 +4,7 @@
 //! word of a cell that it was activated. The rest is taken only from a copy that the operator trusts.
 //! Holders' refusals, notes of unanswered orders and half-signed documents are never taken.
 
+mod copies;
 mod floors;
 
 use crate::asking::gaps;
@@ -23,7 +24,9 @@ use crate::stores::plan::{STORES, StorePlan};
 use crate::volumes::redirects;
 use crate::{MeshDir, checkup, invalid};
 use anyhow::Result;
+use copies::RivalGroups;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::cell::GenesisRules;
 use tallyguard_protocol::founding::{Charter, VerifiedCharter};
@@ -50,7 +53,9 @@ pub struct Merge {
 }
 
 /// Works out what `copy` adds. It `is_trusted` if no host can have written to it.
-pub fn plan(mesh: &MeshDir, copy: &Path, is_trusted: bool) -> Result<Merge> {
+///
+/// It asks the mesh only about a volume that the two have signed for unrelated groups of stores.
+pub fn plan(mesh: &MeshDir, copy: &Path, is_trusted: bool, timeout: Duration) -> Result<Merge> {
     let floors = [floor_records::DIR, floor_records::EVERY_CELL, floor_notes::DIR];
     for part in [CONFIG, AUTHORITY, MACHINES, CELLS, STORES]
         .into_iter()
@@ -78,8 +83,8 @@ pub fn plan(mesh: &MeshDir, copy: &Path, is_trusted: bool) -> Result<Merge> {
     merge.redirects(mesh, copy)?;
     merge.gone_files(mesh, copy)?;
     merge.config(mesh, copy)?;
-    merge.plan_of_stores(mesh, copy)?;
-    merge.register(mesh, copy)?;
+    let stores = merge.plan_of_stores(mesh, copy)?;
+    merge.register(mesh, copy, RivalGroups::new(stores), timeout)?;
     Ok(merge)
 }
 
@@ -124,23 +129,24 @@ impl Merge {
     }
 
     /// The register names groups by their numbers, so those must mean the same in both.
-    fn plan_of_stores(&mut self, mesh: &MeshDir, copy: &Path) -> Result<()> {
+    fn plan_of_stores(&mut self, mesh: &MeshDir, copy: &Path) -> Result<StorePlan> {
+        let (ours, path) = (StorePlan::read(&mesh.path)?, mesh.path.clone());
         if !self.is_trusted {
-            return Ok(());
+            return Ok(ours);
         }
-        let (ours, theirs, path) =
-            (StorePlan::read(&mesh.path)?, StorePlan::read(copy)?, mesh.path.clone());
+        let theirs = StorePlan::read(copy)?;
         match (ours.extends(&theirs), theirs.extends(&ours)) {
-            (true, _) => {}
-            (_, true) => self.take("later groups of stores".into(), move || theirs.save(&path)),
-            _ => {
-                return Err(invalid!(
-                    "the two directories have planned different groups of stores under one number; \
-                     run `tallyguard stores plan` in only one directory"
-                ));
+            (true, _) => Ok(ours),
+            (_, true) => {
+                let later = theirs.clone();
+                self.take("later groups of stores".into(), move || later.save(&path));
+                Ok(theirs)
             }
+            _ => Err(invalid!(
+                "the two directories have planned different groups of stores under one number; \
+                     run `tallyguard stores plan` in only one directory"
+            )),
         }
-        Ok(())
     }
 
     fn machines(&mut self, mesh: &MeshDir, copy: &Path) -> Result<()> {
@@ -450,9 +456,18 @@ impl Merge {
         Ok(())
     }
 
-    fn register(&mut self, mesh: &MeshDir, copy: &Path) -> Result<()> {
+    fn register(
+        &mut self,
+        mesh: &MeshDir,
+        copy: &Path,
+        mut rivals: RivalGroups,
+        timeout: Duration,
+    ) -> Result<()> {
         let (theirs, path) = (Register::read(copy)?, mesh.path.clone());
-        let mut united = Register::read(&path)?.unite(&theirs)?;
+        let unite = |rivals: &mut RivalGroups| {
+            Register::read(&path)?.unite(&theirs, |own, theirs| rivals.choose(own, theirs))
+        };
+        let mut united = unite(&mut rivals)?;
         if let Some(name) = united.born_twice.first().filter(|_| self.is_trusted) {
             return Err(invalid!(
                 "{} names, such as {name:?}, were created in one cell here and in another in the \
@@ -460,6 +475,9 @@ impl Merge {
                  directories which of them serves, and go on in the directory that has that one",
                 united.born_twice.len()
             ));
+        }
+        if self.is_trusted && rivals.ask_the_heads(mesh, timeout)? {
+            united = unite(&mut rivals)?;
         }
         united.differing.sort();
         self.left_out.extend(united.differing.iter().map(|name| {
@@ -472,7 +490,10 @@ impl Merge {
             let (added, moved) = (listed("new", united.added), listed("moved", united.moved));
             self.take_if_trusted(
                 format!("{} entries of the register{added}{moved}", united.changed),
-                move || Register::update(&path, |register| register.unite(&theirs).map(drop)),
+                move || {
+                    let choose = |own, theirs| rivals.choose(own, theirs);
+                    Register::update(&path, |register| register.unite(&theirs, choose).map(drop))
+                },
             );
         }
         Ok(())

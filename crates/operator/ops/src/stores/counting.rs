@@ -1,5 +1,7 @@
 //! Counting a volume's copies. It starts from the register and the cell's head, so a volume that every
 //! store has forgotten shows none.
+//!
+//! The head names the volume's group. The register says only whom to ask first.
 
 use super::hosts::{StoreHost, StoreHosts};
 use super::plan::StorePlan;
@@ -12,7 +14,7 @@ use anyhow::Result;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallyguard_copies::{CopyStatus, FromStore, Shortfall, ToStore};
-use tallyguard_protocol::group::{StoreGroup, ZoneIndex};
+use tallyguard_protocol::group::{GroupId, StoreGroup, ZoneIndex};
 use tallyguard_protocol::ids::{Digest, PublicKey, VolumeId};
 use tallyguard_protocol::order::MovingVolume;
 use tallyguard_protocol::record::VolumeState;
@@ -25,7 +27,11 @@ const VOLUMES_AT_ONCE: usize = 64;
 pub struct CopyCount {
     pub volume: RegisteredCopies,
     pub state: VolumeState,
-    /// Each member of the group that it was last signed for. None is asked unless the volume is live.
+    /// The number of the group that was asked.
+    pub group: u32,
+    /// The head names that group. Otherwise it names none or no store has it, and this is the one last signed.
+    pub is_named: bool,
+    /// Each member of that group. None is asked about a volume that is destroyed.
     pub stores: Vec<CountedStore>,
 }
 
@@ -34,12 +40,24 @@ pub struct CountedStore {
     pub zone: ZoneIndex,
     /// Why it does not hold the head, if it does not.
     pub lacks: Option<String>,
+    /// Its files prove a later ack than the mesh has.
+    pub is_frozen: bool,
     pub status: Option<CopyStatus>,
 }
 
 impl CopyCount {
     pub fn is_live(&self) -> bool {
         matches!(self.state, VolumeState::Live(_))
+    }
+
+    /// Whether a recovery has lost its whole record.
+    pub fn is_lost(&self) -> bool {
+        self.state == VolumeState::Unknown && self.stores.iter().any(|store| store.is_frozen)
+    }
+
+    /// The group that the head names, as a store that has checked the head's record says.
+    fn named_group(&self) -> Option<GroupId> {
+        self.holders().filter_map(|store| store.status.as_ref()?.group).max()
     }
 
     pub fn holders(&self) -> impl Iterator<Item = &CountedStore> {
@@ -87,14 +105,51 @@ pub fn kept_by(mesh: &MeshDir, machines: &[PublicKey]) -> Result<Vec<RegisteredC
 /// In the order of their names.
 pub fn count(
     mesh: &MeshDir,
-    mut volumes: Vec<RegisteredCopies>,
+    volumes: Vec<RegisteredCopies>,
     timeout: Duration,
 ) -> Result<Vec<CopyCount>> {
-    let (plan, hosts) = (StorePlan::read(&mesh.path)?, StoreHosts::of(mesh)?);
-    volumes.sort_by_key(|volume| volume.copies.group);
-    let mut counts = Vec::new();
-    for of_a_group in volumes.chunk_by(|one, other| one.copies.group == other.copies.group) {
-        let group = plan.group(of_a_group[0].copies.group)?;
+    count_by(mesh, &StorePlan::read(&mesh.path)?, volumes, timeout)
+}
+
+pub(crate) fn count_by(
+    mesh: &MeshDir,
+    plan: &StorePlan,
+    volumes: Vec<RegisteredCopies>,
+    timeout: Duration,
+) -> Result<Vec<CopyCount>> {
+    let signed = volumes.into_iter().map(|it| (it.copies.group, it)).collect();
+    let mut counts = count_in(mesh, plan, signed, timeout)?;
+    let elsewhere = counts.extract_if(.., |it| !it.is_named && it.named_group().is_some());
+    let elsewhere = elsewhere.filter_map(|it| Some((it.named_group()?, it.volume)));
+    let planned = |(id, volume): (GroupId, RegisteredCopies)| match plan.group(id.number) {
+        Ok(group) if group.id(id.signer_serial) == id => Ok((id.number, volume)),
+        _ => Err(invalid!(
+            "volume {:?} is kept by a group {} that this mesh directory has not planned; merge in \
+             the one that has",
+            volume.name,
+            id.number
+        )),
+    };
+    let elsewhere = elsewhere.map(planned).collect::<Result<_>>()?;
+    counts.extend(count_in(mesh, plan, elsewhere, timeout)?);
+    counts.sort_by(|one, other| one.volume.name.cmp(&other.volume.name));
+    Ok(counts)
+}
+
+/// Each volume comes with the number of the group to ask.
+fn count_in(
+    mesh: &MeshDir,
+    plan: &StorePlan,
+    mut volumes: Vec<(u32, RegisteredCopies)>,
+    timeout: Duration,
+) -> Result<Vec<CopyCount>> {
+    if volumes.is_empty() {
+        return Ok(Vec::new());
+    }
+    volumes.sort_by_key(|it| it.0);
+    let (hosts, mut counts) = (StoreHosts::of(mesh)?, Vec::new());
+    for of_a_group in volumes.chunk_by(|one, other| one.0 == other.0) {
+        let group = plan.group(of_a_group[0].0)?;
         let open = |(zone, machine)| {
             let unlisted = || unavailable!("the config does not list it");
             let open = |host: &StoreHost| {
@@ -104,10 +159,9 @@ pub fn count(
         };
         let mut visits = in_parallel(group.machines(), open);
         for batch in of_a_group.chunks(VOLUMES_AT_ONCE) {
-            counts.extend(count_batch(mesh, batch, &mut visits, timeout)?);
+            counts.extend(count_batch(mesh, (group, batch), &mut visits, timeout)?);
         }
     }
-    counts.sort_by(|one, other| one.volume.name.cmp(&other.volume.name));
     Ok(counts)
 }
 
@@ -116,21 +170,26 @@ type CountAnswers = BTreeMap<VolumeId, (Option<Shortfall>, Option<CopyStatus>)>;
 
 fn count_batch(
     mesh: &MeshDir,
-    volumes: &[RegisteredCopies],
+    (group, volumes): (&StoreGroup, &[(u32, RegisteredCopies)]),
     visits: &mut [MemberVisit],
     timeout: Duration,
 ) -> Result<Vec<CopyCount>> {
-    let start = |it: &RegisteredCopies| {
+    let start = |(_, it): &(u32, RegisteredCopies)| {
         (MovingVolume { born_in: it.home.born_in, name: it.name.clone() }, it.home.kept_by)
     };
     let starts = Vec::from_iter(volumes.iter().map(start));
     let mut counts = Vec::new();
-    for (volume, (name, found)) in volumes.iter().zip(follow_all(mesh, &starts, None, timeout)?) {
+    for ((_, volume), (name, found)) in
+        volumes.iter().zip(follow_all(mesh, &starts, None, timeout)?)
+    {
         let state = found.unless_in_transit(name)?.volume_state;
-        counts.push(CopyCount { volume: volume.clone(), state, stores: Vec::new() });
+        let (volume, group) = (volume.clone(), group.number);
+        counts.push(CopyCount { volume, state, group, is_named: false, stores: Vec::new() });
     }
     let head = |count: &CopyCount| match count.state {
         VolumeState::Live(record) => Some((count.volume.id(), record.digest)),
+        // A recovery may have lost its record.
+        VolumeState::Unknown => Some((count.volume.id(), Digest::EMPTY)),
         _ => None,
     };
     let heads = Vec::from_iter(counts.iter().filter_map(head));
@@ -144,14 +203,22 @@ fn count_batch(
         answers
     });
     for (&mut (zone, machine, ref visit), mut answers) in visits.iter_mut().zip(answers) {
-        for count in counts.iter_mut().filter(|count| count.is_live()) {
-            let (lacks, status) = match (answers.remove(&count.volume.id()), visit) {
+        for count in counts.iter_mut().filter(|count| head(count).is_some()) {
+            let answer = answers.remove(&count.volume.id());
+            let is_frozen = answer.as_ref().is_some_and(|it| it.0 == Some(Shortfall::Frozen));
+            let (lacks, status) = match (answer, visit) {
+                (Some((None, status)), _) if !count.is_live() => {
+                    (Some(Shortfall::Nothing.to_string()), status)
+                }
                 (Some((lacks, status)), _) => (lacks.map(|why| why.to_string()), status),
                 (None, Err(why)) => (Some(format!("it is down: {why:#}")), None),
                 (None, Ok(_)) => (Some("it answered about another volume".into()), None),
             };
-            count.stores.push(CountedStore { machine, zone, lacks, status });
+            count.stores.push(CountedStore { machine, zone, lacks, is_frozen, status });
         }
+    }
+    for count in &mut counts {
+        count.is_named = count.named_group().is_some_and(|id| group.id(id.signer_serial) == id);
     }
     Ok(counts)
 }

@@ -5,6 +5,7 @@
 
 pub mod counting;
 pub mod hosts;
+pub mod outdated;
 pub mod plan;
 pub mod planner;
 pub mod signing;

@@ -1,9 +1,11 @@
 //! Puts hosts in groups, and finds others for the places of those that leave.
 //!
 //! A host is in one group at a time, so few pairs of hosts share any volume. A group changes in one zone at a
-//! time, so the new store always has two old ones to copy from.
+//! time, so the new store always has two old ones to copy from. It does not change again until every head names
+//! it, so no manifest that can still claim a volume has dropped hosts in two zones.
 
 use super::hosts::{StoreHost, StoreHosts};
+use super::outdated;
 use super::plan::StorePlan;
 use super::signing::GroupLoads;
 use crate::MeshDir;
@@ -12,6 +14,7 @@ use crate::records::register::Register;
 use anyhow::Result;
 use bytesize::ByteSize;
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 use tallyguard_protocol::group::{COPIES, GroupZone, MAX_MACHINES_IN_A_ZONE, StoreGroup};
 use tallyguard_protocol::ids::PublicKey;
 
@@ -29,7 +32,7 @@ pub struct Replanning {
 }
 
 /// Brings the plan up to date with the config's hosts.
-pub fn replan(mesh: &MeshDir) -> Result<Replanning> {
+pub fn replan(mesh: &MeshDir, timeout: Duration) -> Result<Replanning> {
     let staying = StoreHosts::staying(mesh)?.0;
     for (at, host) in staying.iter().enumerate() {
         let earlier = || staying[..at].iter().map(|it| it.zone.as_str());
@@ -37,11 +40,12 @@ pub fn replan(mesh: &MeshDir) -> Result<Replanning> {
             spelling::check_zone(&host.zone, earlier())?;
         }
     }
+    let laggards = count_laggards(mesh, &staying, timeout)?;
     // The register's lock, so that no volume is signed for a group while it is being replaced.
     Register::update(&mesh.path, |register| {
         let plan = StorePlan::read(&mesh.path)?;
         let loads = GroupLoads::read(register, &plan)?;
-        let outcome = revise(plan, &staying, &loads);
+        let outcome = revise(plan, &staying, &loads, &laggards);
         if !(outcome.added.is_empty() && outcome.replaced.is_empty()) {
             outcome.plan.all().try_for_each(StoreGroup::check)?;
             outcome.plan.save(&mesh.path)?;
@@ -50,10 +54,38 @@ pub fn replan(mesh: &MeshDir) -> Result<Replanning> {
     })
 }
 
+/// For each group that should change, how many of its volumes an earlier group could still claim.
+type GroupLaggards = BTreeMap<u32, usize>;
+
+fn count_laggards(
+    mesh: &MeshDir,
+    staying: &[StoreHost],
+    timeout: Duration,
+) -> Result<GroupLaggards> {
+    let plan = StorePlan::read(&mesh.path)?;
+    let changing =
+        plan.current().filter(|it| it.zones.iter().any(|zone| has_leaver(zone, staying)));
+    let mut laggards = GroupLaggards::from_iter(changing.map(|group| (group.number, 0)));
+    let mut volumes = Vec::new();
+    for volume in Register::read(&mesh.path)?.with_copies()? {
+        let is_changing = laggards.contains_key(&plan.latest(volume.copies.group)?.number);
+        volumes.extend(is_changing.then_some(volume));
+    }
+    for volume in outdated::among(mesh, &plan, volumes, timeout)? {
+        *laggards.entry(plan.latest(volume.copies.group)?.number).or_default() += 1;
+    }
+    Ok(laggards)
+}
+
 /// By zone.
 type FreeHosts<'a> = BTreeMap<&'a str, VecDeque<&'a StoreHost>>;
 
-fn revise(plan: StorePlan, staying: &[StoreHost], loads: &GroupLoads) -> Replanning {
+fn revise(
+    plan: StorePlan,
+    staying: &[StoreHost],
+    loads: &GroupLoads,
+    laggards: &GroupLaggards,
+) -> Replanning {
     let current = Vec::from_iter(plan.current().cloned());
     let mut free = FreeHosts::new();
     for host in staying.iter().filter(|it| current.iter().all(|g| g.zone_of(it.key).is_none())) {
@@ -61,19 +93,21 @@ fn revise(plan: StorePlan, staying: &[StoreHost], loads: &GroupLoads) -> Replann
     }
     let mut outcome = Replanning { plan, ..Replanning::default() };
     for group in current {
-        let has_leaver =
-            |zone: &&GroupZone| zone.machines.iter().any(|&it| !stays(it, zone, staying));
+        let has_leaver = |zone: &&GroupZone| has_leaver(zone, staying);
         let unsound = group.zones.iter().filter(has_leaver).count();
         let (number, load) = (group.number, loads.of(group.number));
         if unsound == 0 {
             continue;
         }
-        if load.outdated > 0 {
-            let why = format!(
-                "{} of its volumes were last signed for the group that it replaced; sign and \
-                 launch those again first",
-                load.outdated
-            );
+        let why = match laggards.get(&number) {
+            Some(0) => None,
+            Some(count) => Some(format!(
+                "{count} of its volumes have yet to leave the group that it replaced; sign and launch \
+                 those that `tallyguard stores outdated` lists, or retire them"
+            )),
+            None => Some("another command has just planned it; plan again".into()),
+        };
+        if let Some(why) = why {
             outcome.stuck.push((number, why));
             continue;
         }
@@ -103,6 +137,10 @@ fn revise(plan: StorePlan, staying: &[StoreHost], loads: &GroupLoads) -> Replann
     }
     outcome.free = free.into_values().flatten().map(|host| host.key).collect();
     outcome
+}
+
+fn has_leaver(zone: &GroupZone, staying: &[StoreHost]) -> bool {
+    zone.machines.iter().any(|&it| !stays(it, zone, staying))
 }
 
 fn stays(machine: PublicKey, zone: &GroupZone, staying: &[StoreHost]) -> bool {
@@ -183,14 +221,17 @@ mod tests {
         plan.current().map(|group| group.machines().map(|(_, key)| key.0[0]).collect()).collect()
     }
 
-    /// With one volume, which was last signed for that group.
+    /// With one volume, whose head names that group.
     fn replan(plan: StorePlan, hosts: &[StoreHost], (group, space): (u32, u64)) -> Replanning {
-        let loads = GroupLoads::of_volumes([SignedCopies { group, space }], &plan).unwrap();
-        revise(plan, hosts, &loads)
+        let loads =
+            GroupLoads::of_volumes([SignedCopies { group, first_group: 1, space }], &plan).unwrap();
+        let laggards =
+            plan.current().map(|it| (it.number, usize::from(it.number != group))).collect();
+        revise(plan, hosts, &loads, &laggards)
     }
 
     fn first_plan(hosts: &[StoreHost]) -> StorePlan {
-        revise(StorePlan::default(), hosts, &GroupLoads::default()).plan
+        revise(StorePlan::default(), hosts, &GroupLoads::default(), &GroupLaggards::new()).plan
     }
 
     #[test]
@@ -229,7 +270,7 @@ mod tests {
     }
 
     #[test]
-    fn a_group_changes_in_one_zone_and_then_waits_until_its_volumes_are_signed_for_it() {
+    fn a_group_changes_in_one_zone_and_then_waits_until_its_volumes_name_it() {
         let new = hosts(2..5);
         let once = replan(first_plan(&hosts(0..3)), &new, (1, 1));
         assert_eq!((members(&once.plan), once.stuck.len()), (vec![vec![3, 1, 2]], 1));

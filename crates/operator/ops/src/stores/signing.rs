@@ -21,7 +21,7 @@ pub const LEAST_SPACE: ByteSize = ByteSize::mib(100);
 pub enum CopiesWanted {
     /// Each volume keeps its group and its space, if it has copies.
     AsBefore,
-    /// No volume may have copies.
+    /// No volume may have copies. One that was signed with some may still be waiting for them.
     One,
     /// One, whatever the register says. Such a manifest cannot claim a volume that has copies.
     OneRegardless,
@@ -71,7 +71,7 @@ impl GroupLoads {
         plan: &StorePlan,
     ) -> Result<Self> {
         let mut loads = BTreeMap::<u32, GroupLoad>::new();
-        for SignedCopies { group, space } in volumes {
+        for SignedCopies { group, space, .. } in volumes {
             let latest = plan.latest(group)?.number;
             let load = loads.entry(latest).or_default();
             load.volumes += 1;
@@ -120,11 +120,10 @@ impl<'a> GroupChooser<'a> {
         before: Option<SignedCopies>,
     ) -> Result<Option<SignedCopies>> {
         let (space, near) = match (self.wanted, before) {
-            (CopiesWanted::One, Some(_)) => {
-                return Err(invalid!("volume {volume:?} has copies, and cannot go back to one"));
+            (CopiesWanted::One | CopiesWanted::OneRegardless, _)
+            | (CopiesWanted::AsBefore, None) => {
+                return Ok(None);
             }
-            (CopiesWanted::OneRegardless, _)
-            | (CopiesWanted::One | CopiesWanted::AsBefore, None) => return Ok(None),
             (CopiesWanted::AsBefore, Some(_)) => (SpaceWanted::AsBefore, None),
             (CopiesWanted::Three { space, near }, _) => (space, near),
         };
@@ -163,7 +162,8 @@ impl<'a> GroupChooser<'a> {
                 )
             })?;
         }
-        Ok(Some(SignedCopies { group, space }))
+        let first_group = before.map_or(group, |it| it.first_group);
+        Ok(Some(SignedCopies { group, first_group, space }))
     }
 
     fn emptiest(&mut self, register: &Register, near: Option<PublicKey>) -> Result<u32> {

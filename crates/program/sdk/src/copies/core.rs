@@ -69,8 +69,8 @@ impl CopiesCore {
         let links = &mut self.links;
         let result = match (op, &mut self.role) {
             (_, LaunchRole::Ended) => return,
-            (DiskOp::List { head }, LaunchRole::Booting(boot)) => {
-                boot.search = Some(HeadSearch::start(head, &mut boot.files, links));
+            (DiskOp::List { head, is_recovered }, LaunchRole::Booting(boot)) => {
+                boot.search = Some(HeadSearch::start(head, is_recovered, &mut boot.files, links));
                 return self.drive();
             }
             // No other volume shares a store's directory.
@@ -240,6 +240,11 @@ impl CopiesCore {
                     links.outputs.push_back(CopiesOutput::Word(StoresWord::AskTheMesh));
                 }
                 links.note_refusal(link, why);
+                if links.span_two_zones(
+                    links.those(|it| it.refusal == Some(LinkRefusal::GroupIsReplaced)),
+                ) {
+                    links.outputs.push_back(CopiesOutput::Word(StoresWord::GroupIsReplaced));
+                }
                 self.hang_up(link);
             }
             (FromStore::Bytes { id, mut bytes }, role) => {

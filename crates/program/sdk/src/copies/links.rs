@@ -390,11 +390,6 @@ impl GroupLinks {
 }
 
 impl GroupMember {
-    /// The last attempt to reach it has failed, and the next has not begun.
-    pub fn is_unreachable(&self) -> bool {
-        matches!(self.main.stage, LinkStage::Down { .. })
-    }
-
     fn slot_mut(&mut self, purpose: LinkUse) -> &mut LinkSlot {
         match purpose {
             LinkUse::Main => &mut self.main,

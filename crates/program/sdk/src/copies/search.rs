@@ -3,6 +3,9 @@
 //! Each file is fetched from every store that has given a receipt, and the first right copy wins. So one
 //! store's junk or silence costs no time, and needs no timer. The search ends well only once two zones have
 //! given receipts, since a launch that could not write must not fence an owner that can.
+//!
+//! After a recovery that is too little. The writes that it lost may have had the receipts of any two stores in
+//! different zones, spares included. Only every store of two zones is sure to include one of those.
 
 use super::boot_files::CheckedFiles;
 use super::links::{GroupLinks, LinkUse, StoreLinkId, StoreSet};
@@ -18,6 +21,7 @@ use tallyguard_protocol::planted::Bug;
 
 pub(super) struct HeadSearch {
     head: Digest,
+    is_recovered: bool,
     /// What each store has said on its present link.
     standings: BTreeMap<u8, StoreStanding>,
     fetches: Vec<(Listed, RangeRead)>,
@@ -35,10 +39,21 @@ enum StoreStanding {
 }
 
 impl HeadSearch {
-    pub fn start(head: Digest, files: &mut CheckedFiles, links: &mut GroupLinks) -> Self {
+    pub fn start(
+        head: Digest,
+        is_recovered: bool,
+        files: &mut CheckedFiles,
+        links: &mut GroupLinks,
+    ) -> Self {
         files.aim_at(head);
         links.tell(links.all(), &ToStore::Ask { head });
-        Self { head, standings: BTreeMap::new(), fetches: Vec::new(), is_fetching: false }
+        Self {
+            head,
+            is_recovered,
+            standings: BTreeMap::new(),
+            fetches: Vec::new(),
+            is_fetching: false,
+        }
     }
 
     pub fn link_up(&self, link: StoreLinkId, links: &mut GroupLinks) {
@@ -94,27 +109,27 @@ impl HeadSearch {
             self.fetch(files, links);
         }
         let vouchers = self.those(|standing| !matches!(standing, StoreStanding::Lacks(_)));
-        let vouchers = vouchers.without(self.doubted(links));
         let is_vouched_for = links.span_two_zones(vouchers)
             || Bug::BootNeedsOneReceipt.is_planted() && !vouchers.is_empty();
-        if let Some(needs) = files.whole().filter(|_| is_vouched_for) {
+        if let Some(needs) = files.whole().filter(|_| is_vouched_for && self.is_undisputed(links)) {
             return Some(DiskReply::Files(needs.files().map(|listed| listed.file).collect()));
         }
         let have_all_spoken = links.linked().without(self.those(|_| true)).is_empty();
         self.is_passed().filter(|_| have_all_spoken).map(DiskReply::Lacking)
     }
 
-    /// A spare may have copied a head that its zone's home knows to be behind. So a frozen store cancels its
-    /// zone, and while no home has given a receipt, each spare waits to hear from its own, if that can be reached.
-    fn doubted(&self, links: &GroupLinks) -> StoreSet {
-        let holders = self.those(|standing| !matches!(standing, StoreStanding::Lacks(_)));
-        let has_spoken = self.those(|it| it != StoreStanding::Lacks(Shortfall::Mending));
-        let silent_homes = match holders.iter().any(|store| links.member(store).is_home) {
-            true => StoreSet::default(),
-            false => links.those(|it| it.is_home && !it.is_unreachable()).without(has_spoken),
-        };
-        let doubters = || self.lacking(Shortfall::Frozen).iter().chain(silent_homes.iter());
-        links.those(|member| doubters().any(|store| links.member(store).zone == member.zone))
+    /// Whether enough stores have checked the head against their files, and found no later ack.
+    fn is_undisputed(&self, links: &GroupLinks) -> bool {
+        use Shortfall::{Behind, Damaged, Nothing, Spare};
+        if !self.is_recovered || Bug::RecoveredHeadNeedsOnlyReceipts.is_planted() {
+            return true;
+        }
+        let content = self.those(|standing| match standing {
+            StoreStanding::Lacks(why) => matches!(why, Nothing | Behind | Damaged | Spare),
+            StoreStanding::Holds(_) | StoreStanding::Spoiled => true,
+        });
+        let is_whole = |zone| links.those(|it| it.zone == zone).without(content).is_empty();
+        links.span_two_zones(links.those(|member| is_whole(member.zone)))
     }
 
     fn fetch(&mut self, files: &CheckedFiles, links: &mut GroupLinks) {

@@ -8,6 +8,7 @@ use super::bootable::BootableCheck;
 use super::claimant::Claimant;
 use super::group::check_group;
 use super::load::{LoadStep, Loader};
+use super::recovered_head::RecoveredHeads;
 use super::replay::Loaded;
 use super::segment_check::SegmentCheck;
 use super::survey::{FileSurvey, Findings};
@@ -44,6 +45,7 @@ pub(super) struct DiskCheck {
     pub is_doubted: bool,
     pub group: Option<GroupId>,
     pub options: Options,
+    pub recovered: RecoveredHeads,
     /// None with copies, whose receipts stand for it.
     segments: Option<SegmentCheck>,
     purpose: Purpose,
@@ -77,6 +79,7 @@ impl DiskCheck {
             is_doubted: false,
             group,
             options,
+            recovered: RecoveredHeads::default(),
             purpose,
             stage: CheckStage::Listing,
             head: Record::UNBORN,
@@ -105,7 +108,10 @@ impl DiskCheck {
         self.head = claimant.begin_check()?;
         self.segments.iter_mut().for_each(SegmentCheck::begin_look);
         self.stage = CheckStage::Listing;
-        Some(DiskOp::List { head: self.head.digest })
+        Some(DiskOp::List {
+            head: self.head.digest,
+            is_recovered: self.recovered.judge(&self.head),
+        })
     }
 
     pub fn disk_done(&mut self, reply: DiskReply, claimant: &mut Claimant) -> CheckProgress {

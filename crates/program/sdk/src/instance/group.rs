@@ -1,13 +1,17 @@
-//! Which launches may take a volume that has copies. Its stores are named only by a launch's manifest.
+//! Which launches may take a volume that has copies. Its head names its group, and only a launch whose
+//! manifest has that group or a later one may go on from it.
 
 use crate::{Error, Refusal};
 use tallyguard_layout::GroupId;
+use tallyguard_protocol::planted::Bug;
 
 /// Fails unless a launch whose manifest names `own` may go on from a state that `stored` keeps.
 pub(super) fn check_group(own: Option<GroupId>, stored: Option<GroupId>) -> Result<(), Error> {
     let Some(stored) = stored else { return Ok(()) };
     let found = match own {
-        Some(own) if own.may_replace(Some(stored)) => return Ok(()),
+        Some(own) if own.may_replace(Some(stored)) || Bug::OlderGroupMayClaim.is_planted() => {
+            return Ok(());
+        }
         Some(own) => {
             format!("names another, number {} of signing key {}", own.number, own.signer_serial)
         }
@@ -18,4 +22,12 @@ pub(super) fn check_group(own: Option<GroupId>, stored: Option<GroupId>) -> Resu
          {found}; sign a manifest with that group or a later one",
         stored.number, stored.signer_serial
     )))
+}
+
+/// For a standby, which loads no head while it waits, and so has only the stores' word.
+pub(super) fn group_is_replaced() -> Error {
+    Refusal::VersionTooLow.because(
+        "the volume has gone to a later group of stores than this manifest names, so this standby \
+         could not take over; launch it with the volume's new manifest",
+    )
 }

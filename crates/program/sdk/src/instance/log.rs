@@ -146,8 +146,8 @@ impl Log {
         Self {
             keys: boot.keys.clone(),
             group: *group,
-            owes_group: !loaded.sources.is_empty()
-                && group.map(|it| it.hash) != stored_group.map(|it| it.hash),
+            owes_group: group.map(|it| it.hash) != stored_group.map(|it| it.hash)
+                && !(loaded.sources.is_empty() && Bug::EmptyVolumeNamesNoGroup.is_planted()),
             spills,
             timeout,
             layers: loaded.store.runs().is_layered().then(layers),
@@ -730,7 +730,12 @@ impl Log {
             (Some(Task::NewLog(_)), _) => {
                 // Each of two volumes writes before it looks, so at least one sees the other.
                 if self.may_be_shared {
-                    self.submit(lane, Task::Listing, DiskOp::List { head: Digest::EMPTY }, out);
+                    self.submit(
+                        lane,
+                        Task::Listing,
+                        DiskOp::List { head: Digest::EMPTY, is_recovered: false },
+                        out,
+                    );
                 }
                 Ok(!self.may_be_shared)
             }

@@ -33,6 +33,7 @@ mod load;
 mod log;
 mod news;
 mod owner;
+mod recovered_head;
 mod replay;
 mod rivals;
 mod segment_check;
@@ -239,6 +240,9 @@ impl Instance {
     /// Takes the generation of the cell with which a handshake has just succeeded.
     pub fn note_generation(&mut self, generation: u16) {
         self.bare.ownership.is_in_a_successor = generation > 0;
+        if let Storage::Booting(check) = &mut self.storage {
+            check.recovered.note_generation(generation);
+        }
     }
 
     pub(crate) fn has_session(&self) -> bool {

@@ -1,7 +1,8 @@
-//! What an instance with copies does at its stores' word. None of that is believed: it only prompts a
-//! request to the mesh.
+//! What an instance with copies does at its stores' word. That can prompt a request to the mesh, or
+//! end a standby, but never change the volume.
 
 use super::Instance;
+use super::group::group_is_replaced;
 
 /// What a [`CopiesCore`](crate::copies::CopiesCore) has to tell its instance, beside the ends of operations.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -17,6 +18,8 @@ pub enum StoresWord {
     Fetching,
     /// The volume may have a new owner or be destroyed, or the mesh may have begun to answer again.
     AskTheMesh,
+    /// Stores in two zones say that the head names a later group than a standby's.
+    GroupIsReplaced,
 }
 
 impl Instance {
@@ -31,6 +34,7 @@ impl Instance {
                 bare.ask_who_owns();
                 bare.channel.resend_now();
             }
+            (StoresWord::GroupIsReplaced, Some(_)) => bare.end_on(Err(group_is_replaced())),
             _ => {}
         });
     }

@@ -188,7 +188,7 @@ struct Listener(MemoryDisk, Arc<Mutex<Vec<Told>>>);
 impl Disk for Listener {
     fn submit(&self, op: DiskOp, done: Completion) {
         self.1.lock().unwrap().extend(match op {
-            DiskOp::List { head } => Some(Told::Listing(head)),
+            DiskOp::List { head, .. } => Some(Told::Listing(head)),
             DiskOp::Append { ends: Ends::State(digest), .. } => Some(Told::Record(digest)),
             _ => None,
         });

@@ -470,7 +470,9 @@ fn each_sync_of_a_boot_rereads_all_of_a_file_whoever_has_it_locked() {
 fn only_a_running_writers_own_directory_is_listed_as_such() {
     let [own, links] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let list = |dir: &Path| {
-        Directory::new(Dir::at(dir).unwrap()).perform(DiskOp::List { head: Digest::EMPTY }).unwrap()
+        Directory::new(Dir::at(dir).unwrap())
+            .perform(DiskOp::List { head: Digest::EMPTY, is_recovered: false })
+            .unwrap()
     };
     let writer = Directory::new(Dir::at(own.path()).unwrap());
     writer.perform(append(log(10), 0)).unwrap();
@@ -486,7 +488,9 @@ fn only_a_running_writers_own_directory_is_listed_as_such() {
 fn a_boot_past_its_first_round_can_read_a_listed_log_after_the_owner_has_removed_it() {
     let dir = tempfile::tempdir().unwrap();
     let (old, new, _) = two_instances(dir.path(), &[]);
-    (0..2).for_each(|_| drop(new.perform(DiskOp::List { head: Digest::EMPTY }).unwrap()));
+    (0..2).for_each(|_| {
+        drop(new.perform(DiskOp::List { head: Digest::EMPTY, is_recovered: false }).unwrap())
+    });
     old.perform(append(log(20), 100)).unwrap();
     old.perform(DiskOp::Remove(vec![log(10), log(20)])).unwrap();
     let read = DiskOp::Read { file: log(20), offset: 100, length: 100 };

@@ -541,7 +541,9 @@ fn nothing_is_appended_after_a_load_from_held_files_that_have_gone() {
     let scratch = tempfile::tempdir().unwrap();
     let real = Directory::new(Dir::at(scratch.path()).unwrap());
     store(&rig.files(0), scratch.path());
-    (0..2).for_each(|_| drop(real.perform(DiskOp::List { head: Digest::EMPTY }).unwrap()));
+    (0..2).for_each(|_| {
+        drop(real.perform(DiskOp::List { head: Digest::EMPTY, is_recovered: false }).unwrap())
+    });
     store(&Files::default(), scratch.path());
     real.perform(sync).unwrap();
     let file = FileName { counter: 1 << 20, kind: FileKind::Log };

@@ -51,12 +51,14 @@ pub struct RegisterEntry {
     pub request: Option<EntryTicket>,
 }
 
-/// Neither number ever falls.
+/// What has been signed. Which group the volume has is for its head to say.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SignedCopies {
-    /// Its number in the plan of stores.
+    /// The number in the plan of stores of the last group that it was signed for.
     pub group: u32,
+    /// That of the first. Until the head names a group, a manifest for this one can still claim the volume.
+    pub first_group: u32,
     pub space: u64,
 }
 
@@ -237,7 +239,13 @@ impl Register {
     }
 
     /// Adds what `other` has and this lacks. Where the two disagree, this one stays as it is.
-    pub(crate) fn unite(&mut self, other: &Self) -> Result<United> {
+    ///
+    /// `choose` is given each volume whose copies differ, with the other register's.
+    pub(crate) fn unite(
+        &mut self,
+        other: &Self,
+        mut choose: impl FnMut(RegisteredCopies, SignedCopies) -> SignedCopies,
+    ) -> Result<United> {
         let mut united = United::default();
         for (name, theirs) in other.0.scan(|name, it| Some((name.to_owned(), it.clone())))? {
             let own = self.get(&name)?;
@@ -257,7 +265,13 @@ impl Register {
                 entry = RegisterEntry { home, came_from, moved_at, ..entry };
             }
             entry.request = entry.request.or(theirs.request);
-            entry.copies = entry.copies.max(theirs.copies);
+            entry.copies = match (entry.copies, theirs.copies) {
+                (Some(copies), Some(others)) if copies != others => {
+                    let own = RegisteredCopies { name: name.clone(), home: entry.home, copies };
+                    Some(choose(own, others))
+                }
+                (own, others) => own.or(others),
+            };
             entry.program = entry.program.or_else(|| theirs.program.clone());
             if entry.program == theirs.program {
                 entry.security_version = entry.security_version.max(theirs.security_version);

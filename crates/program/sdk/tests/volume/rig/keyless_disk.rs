@@ -29,7 +29,7 @@ pub struct KeylessDisk {
 impl KeylessDisk {
     pub fn perform(&mut self, program: usize, op: DiskOp, files: &mut Files) -> DiskResult {
         match &op {
-            DiskOp::List { head } => {
+            DiskOp::List { head, .. } => {
                 self.listed_for.insert(program, *head);
                 // If the head has moved on, the boot must find out that it has.
                 if let Ok(needs) = verify(files, *head) {

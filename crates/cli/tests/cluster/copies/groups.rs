@@ -1,0 +1,123 @@
+//! Which group a volume has: its head says so, whatever has been signed.
+
+use super::signing::{edit_config, json_of, sign};
+use super::{await_copies, with_hosts};
+use crate::support::{Mesh, Process, Program, eventually, run};
+use serde_json::{Value, json};
+use std::process::Command;
+
+/// Signs the ledger for its latest group, and keeps that manifest under `name`.
+fn sign_as(mesh: &Mesh, name: &str, flags: &str) {
+    sign(mesh, format!("--volume ledger --copies 3 {flags}").trim()).ok();
+    std::fs::copy(mesh.scratch("manifests/ledger.manifest"), mesh.scratch(name)).unwrap();
+}
+
+fn launch(mesh: &Mesh, manifest: &str, host: &str) -> Command {
+    mesh.command(&["run", "kv", "--timeout", "60", "--manifest", manifest, "--machine", host])
+}
+
+fn homes(mesh: &Mesh) -> [String; 3] {
+    serde_json::from_value(json_of(mesh, "volume homes ledger")["homes"].take()).unwrap()
+}
+
+fn drain(mesh: &Mesh, host: &str) -> Value {
+    let line = format!("machine = \"{host}\"");
+    edit_config(mesh, |text| text.replace(&line, &format!("{line}\ndraining = true")));
+    json_of(mesh, "stores plan")
+}
+
+fn outdated(mesh: &Mesh) -> Value {
+    json_of(mesh, "stores outdated")["volumes"].take()
+}
+
+#[test]
+fn a_second_zone_is_not_drained_until_a_volume_that_was_never_written_has_left_the_first_group() {
+    let mesh = with_hosts(6);
+    sign_as(&mesh, "first", "--space 1GiB");
+    let [east, west, north] = homes(&mesh);
+    assert_eq!(drain(&mesh, &east)["replaced"], json!([[1, 2]]));
+    sign_as(&mesh, "second", "");
+    sign(&mesh, "--volume newcomer --copies 3 --space 1GiB").ok();
+    assert_eq!(outdated(&mesh), json!(["ledger"]));
+    let plan = drain(&mesh, &west);
+    assert!(plan["groups"][0]["stuck"].as_str().unwrap().starts_with("1 of its volumes"), "{plan}");
+
+    let mut reader = Program::start(&mut launch(&mesh, "second", &north)).booted();
+    assert_eq!(reader.get("key"), None);
+    assert_eq!(reader.finish(), Some(0));
+    assert_eq!(outdated(&mesh), json!([]));
+    assert_eq!(json_of(&mesh, "stores plan")["replaced"], json!([[2, 3]]));
+    Program::start(&mut launch(&mesh, "first", &east)).refused("version_too_low", 5);
+}
+
+#[test]
+fn copies_are_counted_in_the_owners_group_and_a_standby_ends_once_its_own_is_replaced() {
+    let mesh = with_hosts(6);
+    sign_as(&mesh, "first", "--space 1GiB");
+    let [east, west, north] = homes(&mesh);
+    let mut owner = Program::start(&mut launch(&mesh, "first", &west)).booted();
+    owner.put("key", "value");
+    let old_standby = Process::spawn(launch(&mesh, "first", &north).arg("--standby"));
+    drain(&mesh, &east);
+    sign_as(&mesh, "second", "");
+    let new_home = homes(&mesh)[0].clone();
+    let _new_standby = Process::spawn(launch(&mesh, "second", &new_home).arg("--standby"));
+
+    let count = eventually("the new home has fetched the volume", || {
+        Some(json_of(&mesh, "volume copies ledger")).filter(|it| it["copies"] == 4)
+    });
+    assert_eq!([&count["group"], &count["signed_group"]], [1, 2]);
+    assert_eq!(outdated(&mesh), json!(["ledger"]));
+
+    let mut successor = Program::start(&mut launch(&mesh, "second", &north)).booted();
+    assert_eq!(successor.get("key").unwrap(), "value");
+    Program::of(old_standby).refused("version_too_low", 5);
+    assert_eq!(await_copies(&mesh, "ledger", 3)["group"], 2);
+    assert_eq!(outdated(&mesh), json!([]));
+}
+
+#[test]
+fn a_merge_takes_the_group_that_the_head_names_and_the_greater_space() {
+    let mesh = with_hosts(9);
+    sign(&mesh, "--volume ledger").ok();
+    let other = mesh.scratch("other");
+    run(Command::new("cp").arg("-r").args([&mesh.dir, &other])).ok();
+    let elsewhere = format!("--mesh {}", other.display());
+    let merge = |into: &str, from: &std::path::Path| {
+        let words = format!("config merge --trust {into} {}", from.display());
+        run(&mut mesh.command(&Vec::from_iter(words.split_whitespace())))
+    };
+    sign_as(&mesh, "here", "--space 1GiB");
+    sign(&mesh, &format!("{elsewhere} --volume filler --copies 3 --space 1GiB")).ok();
+    sign_as(&mesh, "there", &format!("{elsewhere} --space 2GiB"));
+    let placement = |mesh_flag: &str| {
+        let count = json_of(&mesh, format!("volume copies ledger {mesh_flag}").trim());
+        json!([count["signed_group"], count["space"]])
+    };
+    assert_eq!(
+        [placement(""), placement(&elsewhere)],
+        [json!([1, 1u64 << 30]), json!([2, 2u64 << 30])]
+    );
+    merge("", &other).fails(2, "Launch it once");
+
+    Program::start(&mut launch(&mesh, "here", &homes(&mesh)[0])).booted().put("key", "value");
+    merge("", &other).ok();
+    merge(&elsewhere, &mesh.dir).ok();
+    assert_eq!([placement(""), placement(&elsewhere)], [0, 1].map(|_| json!([1, 2u64 << 30])));
+}
+
+#[test]
+fn a_volume_gets_a_manifest_with_one_copy_until_its_head_names_a_group() {
+    let (mesh, manifest) = (with_hosts(3), "manifests/ledger.manifest");
+    mesh.kv("ledger", &mesh.scratch("disk")).booted().put("key", "value");
+    sign(&mesh, "--volume ledger --copies 3 --space 1GiB").ok();
+    sign(&mesh, "--volume ledger --copies 1").ok();
+    let mut alone = launch(&mesh, manifest, "host-0");
+    Program::start(alone.args(["--disk", "disk"])).booted().put("key", "later");
+
+    sign(&mesh, "--volume ledger").ok();
+    json_of(&mesh, &format!("volume seed --machine host-1 --manifest {manifest} --disk disk"));
+    let mut kv = Program::start(&mut launch(&mesh, manifest, "host-1")).booted();
+    assert_eq!((kv.get("key").unwrap().as_str(), kv.finish()), ("later", Some(0)));
+    sign(&mesh, "--volume ledger --copies 1").fails(2, "cannot go back");
+}

@@ -1,0 +1,51 @@
+//! Whether a recovery may have put a head back, so that a boot must look harder for the writes that it lost.
+
+use tallyguard_protocol::record::{Record, generation_of};
+
+#[derive(Default)]
+pub(super) struct RecoveredHeads {
+    /// Of the cell that answers.
+    generation: u16,
+    /// The last epoch that this cell has shown with an owner.
+    owned_epoch: Option<u64>,
+}
+
+impl RecoveredHeads {
+    pub fn note_generation(&mut self, generation: u16) {
+        if generation != self.generation {
+            *self = Self { generation, owned_epoch: None };
+        }
+    }
+
+    /// Whether nobody may have claimed the volume since its last recovery.
+    pub fn judge(&mut self, head: &Record) -> bool {
+        self.owned_epoch = head.owner.map(|_| head.epoch).or(self.owned_epoch);
+        // A recovery clears the owner, which shows even after a move. So does a fence, but only of an owner.
+        let has_lost_its_owner = head.epoch > 0 && self.owned_epoch != Some(head.epoch);
+        has_lost_its_owner || generation_of(head.counter) < self.generation
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tallyguard_protocol::ids::OwnerId;
+    use tallyguard_protocol::record::GENERATION_SHIFT;
+
+    #[test]
+    fn a_head_is_recovered_until_its_first_claim_and_a_fence_that_was_seen_is_no_recovery() {
+        let owned = |epoch| Record {
+            epoch,
+            counter: epoch,
+            owner: Some(OwnerId([1; 16])),
+            ..Record::UNBORN
+        };
+        let ownerless = |epoch| Record { owner: None, ..owned(epoch) };
+        let (mut heads, later) = (RecoveredHeads::default(), 1 << GENERATION_SHIFT);
+        let judged = [Record::UNBORN, ownerless(5), owned(5), ownerless(5), ownerless(9)];
+        assert_eq!(judged.map(|it| heads.judge(&it)), [false, true, false, false, true]);
+        heads.note_generation(1);
+        let judged = [Record::UNBORN, owned(5), ownerless(5), owned(later), ownerless(later)];
+        assert_eq!(judged.map(|it| heads.judge(&it)), [true, true, true, false, false]);
+    }
+}

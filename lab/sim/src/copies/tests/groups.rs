@@ -1,0 +1,114 @@
+//! Changes of group, and recoveries among spares. Each script has six hosts.
+
+use super::*;
+use crate::copies::world::signed_for;
+use tallyguard_protocol::record::Record;
+
+fn play_on_six(seed: u64, script: Script) -> Checked {
+    let plan = |rng: &mut SeededRng| CopiesPlan { hosts: 6, ..well(rng) };
+    run_with(seed, plan, |world| script(world).and_then(|()| world.check_history())).1
+}
+
+/// Each bug must show `symptom`.
+fn holds_on_six(bugs: &[Bug], symptom: &str, script: Script) {
+    FEW_SEEDS.for_each(|seed| assert_eq!(play_on_six(seed, script), Ok(()), "seed {seed}"));
+    bugs.iter().for_each(|&bug| is_caught(|seed| play_on_six(seed, script), bug, symptom));
+}
+
+impl CopiesWorld {
+    fn expect_refusal(&mut self, host: usize, expected: Code) -> Checked {
+        match self.refusal_on(host) {
+            Some(code) if code == expected => Ok(()),
+            ended => Err(format!("a boot ended {ended:?}, and not {expected:?}")),
+        }
+    }
+}
+
+#[test]
+fn hosts_that_were_drained_before_a_volumes_first_write_get_no_write_acked() {
+    holds_on_six(&[Bug::EmptyVolumeNamesNoGroup, Bug::OlderGroupMayClaim], "ended None", |world| {
+        let groups = [(1, [0, 1, 2]), (2, [3, 1, 2]), (3, [3, 4, 2])];
+        let [first, later @ ..] = groups.map(|(number, hosts)| signed_for(number, &hosts));
+        for volume in later {
+            world.volume = volume;
+            let reader = world.boot(2)?;
+            world.run_for(ms(500))?;
+            world.kill(reader);
+        }
+        // The drained hosts can get the files, as any host of the group can.
+        let disk = world.stores.shelf(2).snapshot();
+        for host in [0, 1] {
+            world.stop_store(host, world.now);
+            world.stores.shelf(host).restore(&disk);
+        }
+        (world.volume, world.expects_an_alarm) = (first, true);
+        world.expect_refusal(0, Code::VersionTooLow)
+    });
+}
+
+#[test]
+fn a_standby_ends_as_soon_as_the_head_names_a_later_group() {
+    holds_on_six(&[], "", |world| {
+        world.volume = signed_for(1, &[0, 1, 2]);
+        world.write_alone(1)?;
+        let standbys = [0, 2].map(|host| world.launch(host, Purpose::Standby));
+        world.run_for(ms(1000))?;
+        (world.volume, world.expects_an_alarm) = (signed_for(2, &[3, 1, 2]), true);
+        let owner = world.boot(3)?;
+        world.run_for(ms(1000))?;
+        match standbys.map(|id| world.programs[id].ended.as_ref().map(|error| error.code())) {
+            [Some(Code::VersionTooLow), Some(Code::VersionTooLow)] => world.write(owner),
+            ended => Err(format!("the standbys ended {ended:?}")),
+        }
+    });
+}
+
+/// Any two stores in different zones take the writes that the recovery loses. The other four have the
+/// head that it goes back to, or nothing if it loses the whole record.
+#[test]
+fn no_stores_hide_lost_writes_while_the_two_that_took_them_are_away() {
+    holds_on_six(&[Bug::RecoveredHeadNeedsOnlyReceipts], "ended None", |world| {
+        let first = world.write_alone(0)?;
+        world.kill(first);
+        let (old, disk) = (world.mesh.record, world.stores.shelf(world.homes()[0]).snapshot());
+        let one = world.any_host();
+        let pair = [one, (one + world.rng.one_of(&[1, 2, 4, 5])) % 6];
+        let is_forgotten = world.rng.chance(0.3);
+        for host in 0..6 {
+            world.stop_store(host, world.now + ms(if pair.contains(&host) { 0 } else { 3000 }));
+            match is_forgotten && !pair.contains(&host) {
+                true => world.stores.shelf(host).wipe(),
+                false => world.stores.shelf(host).restore(&disk),
+            }
+        }
+        world.expects_an_alarm = true;
+        let second = world.boot(one)?;
+        (0..3).try_for_each(|_| world.write(second))?;
+        world.kill(second);
+        pair.into_iter().for_each(|host| world.stop_store(host, world.now + ms(20_000)));
+        world.recover(if is_forgotten { Record::UNBORN } else { old });
+        world.run_for(ms(3500))?;
+        let host = world.any_host();
+        world.expect_refusal(host, Code::Unavailable)?;
+        world.run_for(ms(10_000))?;
+        world.expect_refusal(host, Code::MeshBehind)
+    });
+}
+
+#[test]
+fn after_a_recovery_a_volume_boots_without_any_one_zone_and_then_needs_only_two_stores_again() {
+    holds_on_six(&[], "", |world| {
+        let first = world.write_alone(0)?;
+        world.kill(first);
+        let dark = world.any_host();
+        [dark, (dark + 3) % 6].into_iter().for_each(|host| world.cut_power(host, FOR_GOOD));
+        world.recover(world.mesh.record);
+        let host = (dark + 1) % 6;
+        let second = world.boot(host)?;
+        world.write(second)?;
+        let homes = world.homes();
+        (0..6).filter(|it| !homes.contains(it)).for_each(|it| world.stop_store(it, FOR_GOOD));
+        let third = world.boot(host)?;
+        world.write(third)
+    });
+}
