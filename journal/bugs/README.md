@@ -121,9 +121,9 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z141](Z141-damaged-segments-were-counted.md) | `volume copies` counted segments that were damaged while their store was stopped. | fixed | `a_restart_doubts_exactly_the_segments_that_have_changed_since_they_were_hashed` |
 | [Z142](Z142-a-retired-volumes-standby-never-ended.md) | A retired volume's standby never ended. | fixed | `a_standby_ends_once_its_volume_is_retired` |
 | [Z143](Z143-a-small-space-filled-for-good.md) | A volume with copies and a small space filled, and then could not delete. | fixed | `a_volume_with_the_least_space_serves_on_when_full_and_can_be_emptied` |
-| [Z144](Z144-stores-asked-a-cell-that-was-gone.md) | A stopped volume's stores asked a cell that was gone, and never mended. | fixed for `cell give-up` | `a_cell_is_not_given_up_while_the_stores_of_a_stopped_volume_need_it` |
-| [Z145](Z145-stores-believe-a-retired-signing-key.md) | Stores believed a retired signing key. | fixed for known volumes | `a_store_has_no_link_with_a_launch_below_its_signer_floor` |
-| [Z146](Z146-stray-files-stop-a-stores-mending.md) | Stray files stop one store's mending. | partly fixed | `a_stray_log_does_not_hide_the_head` |
+| [Z144](Z144-stores-asked-a-cell-that-was-gone.md) | A stopped volume's stores asked a cell that was gone, and never mended. | fixed | `stores_find_a_stopped_volume_whose_cell_has_been_given_up` |
+| [Z145](Z145-stores-believe-a-retired-signing-key.md) | Stores believed a retired signing key. | fixed | `an_older_key_fills_no_empty_store_and_leads_none_astray_though_its_idle_volume_is_mended` |
+| [Z146](Z146-stray-files-stop-a-stores-mending.md) | Stray files stop one store's mending. | fixed | `a_stray_log_does_not_hide_the_head` |
 | [Z147](Z147-a-lost-record-is-not-counted.md) | `volume copies --fewer-than` omits a volume whose record a recovery has lost. | fixed | `a_volume_whose_whole_record_was_lost_is_listed_with_no_copies` |
 | [Z180](Z180-a-launch-that-only-reads-leaves-the-old-group-in-power.md) | After drains with no write, dropped hosts can still get a write acked, and lose the volume. | fixed | `a_launch_that_only_reads_shuts_out_the_older_manifests` |
 | [Z181](Z181-the-count-ignores-the-owners-group.md) | `safe-to-stop` says safe, and the writes of an owner with an old manifest then stop. | fixed | `copies_are_counted_in_the_owners_group_and_a_standby_ends_once_its_own_is_replaced` |

@@ -1,6 +1,6 @@
 # Stores believed a retired signing key
 
-Status: fixed for the volumes that a store knows, and otherwise open
+Status: fixed
 Found by: reading where stores meet floors. On real processes, stores with the floor refused a retired key's launch, and kept nothing of its volume. The other two rules were tested without processes.
 
 **Cause.** A store checked that a manifest's key was once delegated, but knew no signer floor. So a leaked key kept its power over stores after it was retired.
@@ -16,7 +16,9 @@ With a hostile node's host too, a launch could have a store read the head from a
 - A manifest from an older key than the store's own adds no group and no space to a known volume.
 - A host tells its store its platform's floor, and the store has no link with a launch below that. This needs no signature, since a host can already destroy its own store.
 
-**What is left.** A store still takes such a manifest from a peer for a volume that it does not know. Otherwise an empty store could never mend a volume that has been idle since the key was replaced.
+**The rest.** A store still took such a manifest from a peer for a volume that it did not know, since an idle volume may have no other. Now that manifest is only a hint of where to look, and the host and the head decide.
+[The store's design](../../crates/host/store-core/src/design.md#who-is-served) has the rules. The price is that a store reserves no space for an idle volume of an older key. Signing still overfills no group.
 
-**Tests.** `a_store_does_not_leave_on_the_word_of_strangers_alone`, `a_key_older_than_the_stores_own_raises_no_quota_unless_the_mesh_accepts_its_launch` and
-`a_store_has_no_link_with_a_launch_below_its_signer_floor`
+**Tests.** `a_store_does_not_leave_on_the_word_of_strangers_alone`, `a_key_older_than_the_stores_own_raises_no_quota_unless_the_mesh_accepts_its_launch`,
+`a_store_has_no_link_with_a_launch_below_its_signer_floor`, `a_cell_that_only_an_older_key_pins_is_not_believed` and
+`an_older_key_fills_no_empty_store_and_leads_none_astray_though_its_idle_volume_is_mended`

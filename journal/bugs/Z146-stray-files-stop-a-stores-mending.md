@@ -1,6 +1,6 @@
 # Stray files stop a store's mending
 
-Status: fixed, but for the third case
+Status: fixed
 Found by: putting wrong files into one real store's directory
 
 **How it showed.** Each of these left the volume with two copies, also after the store's restart. The program was not disturbed.
@@ -15,3 +15,4 @@ Found by: putting wrong files into one real store's directory
 
 **Fix.** A store now looks in earlier logs too, which `a_stray_log_does_not_hide_the_head` tests. The last 8 bytes of a file's salt are now the start of its
 volume's id, so the header kept its length, and a store takes no evidence from another volume's log. `another_volumes_log_proves_no_lost_writes` tests that.
+Whatever stands in a file's place and cannot be read is renamed when the volume is opened, which `whatever_stands_in_a_files_place_is_set_aside` tests.

@@ -315,7 +315,7 @@ fn check_none_needs_it(
 ) -> Result<()> {
     let outdated = departed.outdated_manifests(&args.manifests)?;
     let outdated = Vec::from_iter(outdated.iter().map(|path| path.to_string_lossy()));
-    let idle = departed.idle(mesh, args.idle_are_stopped, timeout)?;
+    let idle = if args.idle_are_stopped { Vec::new() } else { departed.idle(mesh, timeout)? };
     if idle.is_empty() && outdated.is_empty() {
         return Ok(());
     }
@@ -324,8 +324,7 @@ fn check_none_needs_it(
         idle.iter().map(|it| ["restart".into(), or_dash(it.machine.as_ref()), it.volume.clone()]);
     let error = unavailable!(
         "{} manifests still lead through the cell, and {} volumes have been neither booted nor \
-         written since they left it. If no program runs on those, add --idle-are-stopped. A volume with \
-         copies must be booted in any case, so that its stores learn of its new cell",
+         written since they left it. If no program runs on those, add --idle-are-stopped",
         outdated.len(),
         idle.len()
     );

@@ -119,9 +119,13 @@ impl StoreGroup {
         self.homes(volume).contains(&machine)
     }
 
+    pub fn hash(&self) -> Hash {
+        Hash::of("tallyguard group", self)
+    }
+
     /// Its name, in a manifest that the key with this serial has signed.
     pub fn id(&self, signer_serial: u32) -> GroupId {
-        GroupId { signer_serial, number: self.number, hash: Hash::of("tallyguard group", self) }
+        GroupId { signer_serial, number: self.number, hash: self.hash() }
     }
 }
 

@@ -1,7 +1,8 @@
-//! What a host tells its store and its programs about stores. None of it is signed, so it says only
-//! where things are. The link to an address proves who listens there.
+//! What a host tells its store and its programs about stores. None of it is signed. The link to an
+//! address proves who listens there, and with the rest a host can harm only its own store, as it could anyway.
 
-use crate::ids::PublicKey;
+use crate::cell::CellRef;
+use crate::ids::{Hash, PublicKey};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
@@ -16,12 +17,21 @@ pub struct StoreSettings {
     pub listen: SocketAddr,
     #[serde(default)]
     pub metrics: Option<SocketAddr>,
-    pub stores: StoreAddresses,
+    pub briefing: HostBriefing,
     /// The bytes that volumes' quotas are reserved from. By default, the filesystem's size.
     #[serde(default)]
     pub capacity: Option<u64>,
-    /// Signing keys with a lower serial are retired. A host that lies harms only its own store.
-    #[serde(default)]
+}
+
+/// What changes while a store runs. Each line of its standard input is a new one, as JSON.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostBriefing {
+    pub stores: StoreAddresses,
+    /// The present identity of each cell. A volume's manifest may be older than these, or forged.
+    pub cells: Vec<CellRef>,
+    /// The hashes of the groups that this store's volumes can have.
+    pub groups: Vec<Hash>,
+    /// Signing keys with a lower serial are retired.
     pub signer_floor: u32,
 }
 

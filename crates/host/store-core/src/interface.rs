@@ -95,6 +95,8 @@ pub enum StoreOutput {
     HangUp(PublicKey),
     /// Asks the mesh, until it answers. Tickets rise.
     ReadHead { volume: Arc<CopiedVolume>, ticket: u64 },
+    /// The store has no more use for this volume's head.
+    ForgetHead(VolumeId),
     /// Runs an operation on the shelf.
     Disk(ShelfJob),
 }

@@ -47,6 +47,12 @@ impl KnownManifests {
         LABEL.encode(&Vec::from_iter(self.manifests.iter().map(|it| it.manifest()))).into()
     }
 
+    /// Whether one of them has the group of the last head that was verified.
+    pub fn has_the_heads(&self) -> bool {
+        self.settled
+            .is_some_and(|head| self.manifests.iter().any(|it| it.group_id().hash == head.hash))
+    }
+
     /// Whether a manifest with this group would be kept.
     pub fn lacks(&self, group: GroupId) -> bool {
         self.manifests.iter().all(|it| it.group_id().hash != group.hash)

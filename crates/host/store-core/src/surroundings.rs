@@ -6,7 +6,8 @@ use crate::{CoreSettings, LinkNumber, StoreOutput, StoreTotals};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tallyguard_copies::{FromStore, LinkRefusal, MAX_READ_BYTES, MAX_READS, ToStore};
-use tallyguard_protocol::ids::{PublicKey, VolumeId};
+use tallyguard_protocol::copied_volume::CopiedVolume;
+use tallyguard_protocol::ids::{Hash, PublicKey, VolumeId};
 
 #[derive(Debug)]
 pub(crate) struct Surroundings {
@@ -22,6 +23,8 @@ pub(crate) struct Surroundings {
     pub volumes: usize,
     /// A manifest with a lower serial may be a retired key's.
     pub signer_serial: u32,
+    /// The hashes of the groups that such a manifest may name.
+    pub planned_groups: Vec<Hash>,
     links: BTreeMap<LinkNumber, CallerLink>,
     /// A volume has lost files, so others may have too.
     pub doubts_the_disk: bool,
@@ -55,10 +58,15 @@ impl Surroundings {
             reserved: 0,
             volumes: 0,
             signer_serial: 0,
+            planned_groups: Vec::new(),
             links: BTreeMap::new(),
             doubts_the_disk: false,
             last_number: 0,
         }
+    }
+
+    pub fn may_be_retired(&self, manifest: &CopiedVolume) -> bool {
+        manifest.group_id().signer_serial < self.signer_serial
     }
 
     /// Higher than any before it.

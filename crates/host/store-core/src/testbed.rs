@@ -15,6 +15,7 @@ use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::head_reader::HeadReading;
 use tallyguard_protocol::ids::{OwnerId, PublicKey};
 use tallyguard_protocol::store_link::{LinkPeer, StorePeer};
+use tallyguard_protocol::store_settings::HostBriefing;
 
 /// How long things take in a fleet.
 #[derive(Debug, Clone, Copy, Default)]
@@ -189,6 +190,11 @@ impl StoreFleet {
     /// See [`StoreCore::set_signer_serial`]. It lasts until the store is killed.
     pub fn set_signer_serial(&mut self, store: usize, serial: u32) {
         self.stores[store].core.iter_mut().for_each(|core| core.set_signer_serial(serial));
+    }
+
+    /// See [`StoreCore::take_briefing`]. It lasts until the store is killed.
+    pub fn brief(&mut self, store: usize, briefing: &HostBriefing) {
+        self.stores[store].core.iter_mut().for_each(|core| core.take_briefing(briefing));
     }
 
     /// Its disk, which may be wiped or damaged at any time.
@@ -366,6 +372,7 @@ impl StoreFleet {
             StoreOutput::ReadHead { volume, ticket } => {
                 self.outputs.push_back(FleetOutput::ReadHead { store, volume, ticket });
             }
+            StoreOutput::ForgetHead(_) => {}
             StoreOutput::Disk(job) => {
                 if let Some(jobs) = &mut self.untimed_jobs {
                     return jobs.push_back((store, job));

@@ -26,6 +26,7 @@ const CHECKED: &str = "checked";
 const CHECKED_FORMAT: Format = Format::new("list of checked segments", 1);
 const MAX_CHECKED: usize = 8 << 20;
 const DRAFT_SUFFIX: &str = ".draft";
+const STRAY_SUFFIX: &str = ".stray";
 /// What is copied between two syncs, so that no other volume's sync waits behind much.
 const SPLICE_PIECE: u64 = 1 << 20;
 /// A log is filled with zeros this far ahead, more as it grows. A sync then has no size or extent to record.
@@ -93,6 +94,22 @@ fn read_label(dir: &Dir) -> io::Result<Bytes> {
     read_whole(dir, LABEL, MAX_LABEL)
 }
 
+/// Frees a name that the store needs. It removes nothing that it did not make.
+fn set_aside(dir: &Dir, name: &str) -> io::Result<()> {
+    let taken = dir.list()?;
+    let free =
+        (0..).map(|number| format!("{name}.{number}{STRAY_SUFFIX}")).find(|it| !taken.contains(it));
+    let free = free.expect("a directory is finite");
+    tracing::warn!(path = ?dir.path().join(&free), "the store has set aside something that it cannot use");
+    dir.rename(name, &free)
+}
+
+/// Whether something has this name that is no regular file, or that the store may not read.
+fn is_stray(dir: &Dir, name: &str) -> bool {
+    dir.open(name)
+        .is_err_and(|it| matches!(it.kind(), ErrorKind::InvalidData | ErrorKind::PermissionDenied))
+}
+
 impl DirShelf {
     /// It keeps its volumes in `root`.
     pub fn new(root: Dir) -> Self {
@@ -112,6 +129,9 @@ impl DirShelf {
 
     fn make(&self, volume: VolumeId) -> io::Result<Arc<VolumeShelf>> {
         let (name, parent) = (volume.to_string(), self.root.prepare_sync()?);
+        if self.subdirectory(&name).is_err_and(|it| it.kind() == ErrorKind::NotADirectory) {
+            set_aside(&self.root, &name)?;
+        }
         match rustix::fs::mkdirat(&self.root, &name, Mode::from_raw_mode(0o755)) {
             Ok(()) | Err(Errno::EXIST) => parent.sync()?,
             Err(error) => return Err(error.into()),
@@ -161,7 +181,12 @@ impl VolumeShelf {
         let checked = read_whole(&self.dir, CHECKED, MAX_CHECKED).unwrap_or_default();
         *lock(&self.checked) = CHECKED_FORMAT.decode(&checked).unwrap_or_default();
         for name in self.dir.list()? {
-            if name.ends_with(DRAFT_SUFFIX) {
+            let is_needed = FileName::parse(&name).is_some()
+                || name.ends_with(DRAFT_SUFFIX)
+                || [LABEL, CHECKED].contains(&&*name);
+            if is_needed && is_stray(&self.dir, &name) {
+                set_aside(&self.dir, &name)?;
+            } else if name.ends_with(DRAFT_SUFFIX) {
                 self.dir.remove_if_present(&name)?;
             } else if let Some(parsed) = FileName::parse(&name)
                 && let Some(file) = self.dir.open_if_regular(&name)?

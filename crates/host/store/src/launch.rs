@@ -12,13 +12,13 @@ use tallyguard_daemon::logging::{self, Style};
 use tallyguard_enclave::{Dir, Enclave, NotAttested, Platform};
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::manifest::Role;
-use tallyguard_protocol::store_settings::{StoreAddresses, StoreSettings};
+use tallyguard_protocol::store_settings::StoreSettings;
 use tallyguard_store_core::{CoreSettings, Shelf, StorePeriods};
 use tracing::level_filters::LevelFilter;
 
 const DIRECTORY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Room for the addresses of some 40,000 machines.
-const MAX_ADDRESSES_LINE: u64 = 4 << 20;
+const MAX_BRIEFING: u64 = 4 << 20;
 
 #[derive(Debug, thiserror::Error)]
 enum StoreFailure {
@@ -96,7 +96,7 @@ fn run<S: Shelf + Send + Sync + 'static>(
     let shell = StoreShell::new(credentials, &settings, core, listener, &disk, metrics)?;
     let (mail, more_mail) = (shell.mail(), shell.mail());
     tallyguard_io::spawn("directory", move || watch_directory(&dir, &mail))?;
-    tallyguard_io::spawn("addresses", move || read_addresses(&more_mail))?;
+    tallyguard_io::spawn("briefings", move || read_briefings(&more_mail))?;
     Ok(crate::crew::run(shell, disk)?)
 }
 
@@ -110,13 +110,13 @@ fn watch_directory(dir: &Dir, mail: &ShellMail) {
     }
 }
 
-/// Each line of standard input replaces the addresses of the other stores.
-fn read_addresses(mail: &ShellMail) {
+/// Each line of standard input replaces all that the host has told the store.
+fn read_briefings(mail: &ShellMail) {
     let (mut input, mut line) = (io::stdin().lock(), String::new());
-    while let Ok(1..) = input.by_ref().take(MAX_ADDRESSES_LINE).read_line(&mut line) {
-        match line.trim().parse::<StoreAddresses>() {
-            Ok(addresses) => mail.post(WorkerNews::Addresses(addresses)),
-            Err(error) => tracing::warn!(%error, "the store keeps the addresses that it had"),
+    while let Ok(1..) = input.by_ref().take(MAX_BRIEFING).read_line(&mut line) {
+        match serde_json::from_str(&line) {
+            Ok(briefing) => mail.post(WorkerNews::Briefing(briefing)),
+            Err(error) => tracing::warn!(%error, "the store goes by its last briefing"),
         }
         line.clear();
     }

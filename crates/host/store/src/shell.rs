@@ -17,7 +17,7 @@ use tallyguard_io::RateLimit;
 use tallyguard_protocol::head_reader::{HeadReader, ReadHead};
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::store_link::{LinkError, LinkPeer, StoreLink};
-use tallyguard_protocol::store_settings::{StoreAddresses, StoreSettings};
+use tallyguard_protocol::store_settings::{HostBriefing, StoreSettings};
 use tallyguard_protocol::token::Credentials;
 use tallyguard_store_core::{
     CoreSettings, JobTicket, LinkNumber, ShelfJob, ShelfReply, StoreCore, StoreInput, StoreOutput,
@@ -37,8 +37,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct StoreShell {
     core: StoreCore,
     credentials: Arc<Credentials>,
-    addresses: StoreAddresses,
-    signer_floor: u32,
+    briefing: HostBriefing,
     poll: Poll,
     /// None only during a poll.
     events: Option<Events>,
@@ -85,14 +84,15 @@ impl StoreShell {
         let mail = ShellMail::new(poll.registry(), MAIL)?;
         let alarm = time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
         poll.registry().register(&mut SourceFd(&alarm.as_raw_fd()), ALARM, Interest::READABLE)?;
-        let reader = HeadReader::new(credentials.clone(), &Secret::random());
+        let mut reader = HeadReader::new(credentials.clone(), &Secret::random());
+        reader.take_briefing(&settings.briefing);
         let mut core = StoreCore::new(core, Duration::ZERO);
         core.set_signer_serial(credentials.identity().signer_serial);
+        core.take_briefing(&settings.briefing);
         let mut shell = Self {
             core,
             credentials,
-            addresses: settings.stores.clone(),
-            signer_floor: settings.signer_floor,
+            briefing: settings.briefing.clone(),
             poll,
             events: Some(Events::with_capacity(MAX_EVENTS)),
             alarm,
@@ -202,7 +202,11 @@ impl StoreShell {
             match news {
                 WorkerNews::Disk(ticket, result) => self.give(StoreInput::Disk { ticket, result }),
                 WorkerNews::Greeted(token, outcome) => self.greeted(token, outcome),
-                WorkerNews::Addresses(addresses) => self.addresses = addresses,
+                WorkerNews::Briefing(briefing) => {
+                    self.agent.reader.take_briefing(&briefing);
+                    self.core.take_briefing(&briefing);
+                    self.briefing = briefing;
+                }
                 WorkerNews::DirectoryLost(error) => return Err(error),
             }
         }
@@ -237,7 +241,8 @@ impl StoreShell {
             else {
                 return self.may_accept = false;
             };
-            let link = StoreLink::accept(&self.credentials).with_signer_floor(self.signer_floor);
+            let link =
+                StoreLink::accept(&self.credentials).with_signer_floor(self.briefing.signer_floor);
             _ = self.links.accept(caller, link, self.poll.registry(), self.now);
             self.links.crowding().into_iter().for_each(|token| self.drop_link(token));
         }
@@ -250,9 +255,6 @@ impl StoreShell {
                 ReadHead::Refused(why) => Some(why),
                 _ => None,
             });
-            if reading.head == ReadHead::Destroyed {
-                self.agent.reader.forget(reading.volume);
-            }
             self.give(StoreInput::Head(reading));
         }
     }
@@ -371,9 +373,9 @@ impl StoreShell {
                 self.links.set_end(token_of(link), FarEnd::Closing, self.now)
             }
             StoreOutput::Dial(machine) => {
-                let dialled = self.addresses.0.get(&machine).and_then(|&address| {
+                let dialled = self.briefing.stores.0.get(&machine).and_then(|&address| {
                     let link = StoreLink::dial(&self.credentials, machine)
-                        .with_signer_floor(self.signer_floor);
+                        .with_signer_floor(self.briefing.signer_floor);
                     self.links.dial(machine, address, link, self.poll.registry()).ok()
                 });
                 if dialled.is_none() {
@@ -393,6 +395,7 @@ impl StoreShell {
             StoreOutput::ReadHead { volume, ticket } => {
                 self.agent.reader.ask(&volume, ticket, self.now)
             }
+            StoreOutput::ForgetHead(volume) => self.agent.reader.forget(volume),
             StoreOutput::Disk(job) => {
                 self.pass_job_on();
                 self.kept_job = Some(job);

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::time::Instant;
 use tallyguard_io::spawn_pool;
 use tallyguard_protocol::store_link::{LinkError, StoreLink};
-use tallyguard_protocol::store_settings::StoreAddresses;
+use tallyguard_protocol::store_settings::HostBriefing;
 use tallyguard_store_core::{JobTicket, Shelf, ShelfJob, ShelfOp, ShelfReply, VolumeOp};
 
 /// As many syncs as may share one commit of the file system's journal.
@@ -20,7 +20,7 @@ pub(crate) enum WorkerNews {
     Disk(JobTicket, io::Result<ShelfReply>),
     /// A link has taken a step of its handshake.
     Greeted(Token, Result<StoreLink, LinkError>),
-    Addresses(StoreAddresses),
+    Briefing(HostBriefing),
     DirectoryLost(io::Error),
 }
 

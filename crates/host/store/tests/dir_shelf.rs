@@ -95,3 +95,29 @@ fn opening_removes_drafts_and_erasing_leaves_nothing() {
     shelf.run(VolumeOp::Erase).unwrap();
     assert_eq!(fs::read_dir(root.path()).unwrap().count(), 0);
 }
+
+#[test]
+fn whatever_stands_in_a_files_place_is_set_aside() {
+    let strays: [fn(&Path); 3] = [
+        |path| fs::create_dir_all(path.join("inside")).unwrap(),
+        |path| std::os::unix::fs::symlink("nowhere", path).unwrap(),
+        |path| rustix::fs::mkfifoat(rustix::fs::CWD, path, rustix::fs::Mode::RWXU).unwrap(),
+    ];
+    let root = tempfile::tempdir().unwrap();
+    let dir = root.path().join(VOLUME.to_string());
+    strays[1](&dir);
+    OpenShelf::at(root.path());
+    for put in strays {
+        for name in [&LOG.to_string(), "manifests", "fetched.draft"] {
+            _ = fs::remove_file(dir.join(name));
+            put(&dir.join(name));
+        }
+        let (shelf, _) = OpenShelf::at(root.path());
+        for slot in [FileSlot::Fetched, FileSlot::Named(LOG)] {
+            shelf.write(slot, 0).unwrap();
+        }
+        assert_eq!(shelf.touched(VolumeOp::Look), []);
+    }
+    let names = Dir::at(dir).unwrap().list().unwrap();
+    assert_eq!(names.iter().filter(|it| it.ends_with(".stray")).count(), 9, "{names:?}");
+}

@@ -1,4 +1,4 @@
-//! Keeps a host's store running, and tells it where its peers are.
+//! Keeps a host's store running, and tells it of its peers, the cells and the signer floor.
 
 use crate::data_dir;
 use crate::node::{listen_address, open_log};
@@ -15,17 +15,20 @@ use std::time::{Duration, Instant};
 use tallyguard_ops::files::config::Name;
 use tallyguard_ops::files::document::Document;
 use tallyguard_ops::records::mesh_dir::CONFIG;
-use tallyguard_ops::stores::hosts::{StoreHost, StoreHosts};
+use tallyguard_ops::stores::briefing::briefing_for;
+use tallyguard_ops::stores::hosts::StoreHost;
 use tallyguard_ops::waiting::retry;
 use tallyguard_ops::{MeshDir, invalid, unavailable};
 use tallyguard_platform::{LaunchError, LaunchSpec, Running};
+use tallyguard_protocol::ids::PublicKey;
 use tallyguard_protocol::manifest::{Role, SignedManifest};
-use tallyguard_protocol::store_settings::{StoreAddresses, StoreSettings};
+use tallyguard_protocol::store_settings::{HostBriefing, StoreSettings};
 
 const PLATFORM_TIMEOUT: Duration = Duration::from_secs(30);
+const FLOOR_TIMEOUT: Duration = Duration::from_millis(500);
 const WATCH_PERIOD: Duration = Duration::from_millis(50);
-/// How often names are looked up again. A change of the config is seen at once.
-const ADDRESSES_PERIOD: Duration = Duration::from_secs(30);
+/// How often names, charters and the floor are looked up again. A change of the config is seen at once.
+const BRIEFING_PERIOD: Duration = Duration::from_secs(30);
 /// A store that keeps dying is launched no more often than this.
 const LEAST_LIFE: Duration = Duration::from_millis(500);
 
@@ -47,9 +50,10 @@ pub struct StoreJob {
 
 struct StoreLaunch {
     enclave: Running,
-    /// Each line replaces the peers' addresses.
+    /// Each line is a new briefing.
     input: UnixStream,
-    told: StoreAddresses,
+    told: HostBriefing,
+    machine: PublicKey,
     started: Instant,
 }
 
@@ -113,18 +117,20 @@ impl StoreJob {
             }
             let config = self.mesh.join(CONFIG).metadata().and_then(|it| it.modified()).ok();
             if std::mem::replace(&mut config_seen, config) == config
-                && looked.elapsed() < ADDRESSES_PERIOD
+                && looked.elapsed() < BRIEFING_PERIOD
             {
                 continue;
             }
-            // A directory that is half copied is no reason to stop.
+            // A directory that is half copied is no reason to stop, and nor is a platform that restarts.
+            let floor = tallyguard_platform::ping(launch.machine, FLOOR_TIMEOUT);
+            let floor = floor.unwrap_or(launch.told.signer_floor);
             if let Ok(mesh) = MeshDir::open(&self.mesh)
-                && let addresses = StoreHosts::with_keys_in(&mesh).addresses()
-                && addresses != launch.told
+                && let Ok(briefing) = briefing_for(&mesh, launch.machine, floor)
+                && briefing != launch.told
             {
-                let line = format!("{addresses}\n");
+                let line = serde_json::to_string(&briefing)? + "\n";
                 launch.input.write_all(line.as_bytes()).context("the store reads no input")?;
-                launch.told = addresses;
+                launch.told = briefing;
             }
             looked = Instant::now();
         }
@@ -146,9 +152,8 @@ impl StoreJob {
             agent: tallyguard_daemon::resolve(agent)?,
             listen: listen_address(&host.store, self.bind)?,
             metrics: self.metrics,
-            stores: StoreHosts::with_keys_in(&mesh).addresses(),
+            briefing: briefing_for(&mesh, host.key, signer_floor)?,
             capacity: Some(host.capacity.0),
-            signer_floor,
         };
         let manifest = SignedManifest::load(&self.manifest)?;
         if manifest.unverified().role != Role::Store {
@@ -170,6 +175,12 @@ impl StoreJob {
         };
         let enclave = tallyguard_platform::launch(host.key, launch)
             .with_context(|| format!("cannot launch {:?}", self.manifest))?;
-        Ok(StoreLaunch { enclave, input, told: settings.stores, started: Instant::now() })
+        Ok(StoreLaunch {
+            enclave,
+            input,
+            told: settings.briefing,
+            machine: host.key,
+            started: Instant::now(),
+        })
     }
 }

@@ -2,7 +2,7 @@
 
 use super::signing::{edit_config, json_of, sign};
 use super::{await_copies, with_hosts};
-use crate::support::{Mesh, Process, Program, eventually, run};
+use crate::support::{BINARY, Mesh, Process, Program, eventually, run, tallyguard};
 use serde_json::{Value, json};
 use std::process::Command;
 
@@ -80,30 +80,36 @@ fn copies_are_counted_in_the_owners_group_and_a_standby_ends_once_its_own_is_rep
 fn a_merge_takes_the_group_that_the_head_names_and_the_greater_space() {
     let mesh = with_hosts(9);
     sign(&mesh, "--volume ledger").ok();
-    let other = mesh.scratch("other");
-    run(Command::new("cp").arg("-r").args([&mesh.dir, &other])).ok();
-    let elsewhere = format!("--mesh {}", other.display());
-    let merge = |into: &str, from: &std::path::Path| {
-        let words = format!("config merge --trust {into} {}", from.display());
-        run(&mut mesh.command(&Vec::from_iter(words.split_whitespace())))
+    mesh.copy_to("other");
+    let in_dir = |dir: &str, words: &str| {
+        run(tallyguard()
+            .current_dir(mesh.scratch(""))
+            .env("TALLYGUARD_MESH", dir)
+            .args(words.split(' ')))
     };
     sign_as(&mesh, "here", "--space 1GiB");
-    sign(&mesh, &format!("{elsewhere} --volume filler --copies 3 --space 1GiB")).ok();
-    sign_as(&mesh, "there", &format!("{elsewhere} --space 2GiB"));
-    let placement = |mesh_flag: &str| {
-        let count = json_of(&mesh, format!("volume copies ledger {mesh_flag}").trim());
-        json!([count["signed_group"], count["space"]])
+    for volume in ["filler", "ledger"] {
+        let fixed =
+            format!("manifest program --name kv --image {BINARY} --out there --security-version 1");
+        in_dir(
+            "other",
+            &format!("{fixed} --volume {volume} --copies 3 --space 2GiB -- enclave kv"),
+        )
+        .ok();
+    }
+    let placements = || {
+        let count = |dir| in_dir(dir, "volume copies ledger --json").ok().json();
+        ["mesh", "other"]
+            .map(count)
+            .map(|it| json!([it["signed_group"], it["space"].as_u64().unwrap() >> 30]))
     };
-    assert_eq!(
-        [placement(""), placement(&elsewhere)],
-        [json!([1, 1u64 << 30]), json!([2, 2u64 << 30])]
-    );
-    merge("", &other).fails(2, "Launch it once");
+    assert_eq!(placements(), [json!([1, 1]), json!([2, 2])]);
+    in_dir("mesh", "config merge --trust other").fails(2, "Launch it once");
 
     Program::start(&mut launch(&mesh, "here", &homes(&mesh)[0])).booted().put("key", "value");
-    merge("", &other).ok();
-    merge(&elsewhere, &mesh.dir).ok();
-    assert_eq!([placement(""), placement(&elsewhere)], [0, 1].map(|_| json!([1, 2u64 << 30])));
+    in_dir("mesh", "config merge --trust other").ok();
+    in_dir("other", "config merge --trust mesh").ok();
+    assert_eq!(placements(), [json!([1, 2]), json!([1, 2])]);
 }
 
 #[test]

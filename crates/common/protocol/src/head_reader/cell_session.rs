@@ -18,7 +18,7 @@ const SILENCE: Duration = Duration::from_secs(2);
 /// at least this serial has activated.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct BelievedCell {
-    id: CellId,
+    pub id: CellId,
     pub route: Route,
     pub signer_serial: u32,
 }

@@ -3,7 +3,9 @@
 //! A store has one session with each cell, whose keys authenticate only
 //! [`Command::HeadForStore`](crate::record::Command::HeadForStore). For each volume it believes the
 //! cell that the volume's own program would: the one that the manifest pins, the successors that the
-//! operator has activated, and the cells that those say the volume has moved to.
+//! operator has activated, and the cells that those say the volume has moved to. But an idle volume's
+//! manifest can outlive its cell and its signing key. So the store also believes the cells that its host lists,
+//! and only those if an older key than its own has signed the manifest.
 
 mod cell_session;
 mod trail;
@@ -14,6 +16,7 @@ use crate::envelope::{Envelope, Kind};
 use crate::ids::{VolumeId, prefix};
 use crate::keys::Secret;
 use crate::record::Record;
+use crate::store_settings::HostBriefing;
 use crate::token::Credentials;
 use crate::wire;
 use cell_session::{BelievedCell, CellSession, RetryPace};
@@ -83,6 +86,7 @@ struct CellQueue {
 
 pub struct HeadReader {
     store: Arc<Credentials>,
+    listed: Vec<BelievedCell>,
     trails: BTreeMap<VolumeId, VolumeTrail>,
     open: BTreeMap<VolumeId, OpenRead>,
     cells: BTreeMap<BelievedCell, CellQueue>,
@@ -100,6 +104,7 @@ impl HeadReader {
         let drawn = entropy.derive("tallyguard store's first serial", &[]);
         Self {
             store,
+            listed: Vec::new(),
             trails: BTreeMap::new(),
             open: BTreeMap::new(),
             cells: BTreeMap::new(),
@@ -116,10 +121,17 @@ impl HeadReader {
         self.date = date;
     }
 
+    pub fn take_briefing(&mut self, briefing: &HostBriefing) {
+        self.listed =
+            briefing.cells.iter().map(|&it| BelievedCell::new(it, briefing.signer_floor)).collect();
+    }
+
     /// Reads the head, and tries until it has. A volume's tickets must rise.
     pub fn ask(&mut self, volume: &CopiedVolume, ticket: u64, now: Duration) {
         let trail = self.trails.entry(volume.id()).or_insert_with(|| VolumeTrail::new(volume));
-        trail.take_manifest(volume);
+        if volume.manifest().signer_serial() >= self.store.identity().signer_serial {
+            trail.take_manifest(volume);
+        }
         self.open.insert(volume.id(), OpenRead { ticket, pace: RetryPace::default() });
         self.ask_current_cell(volume.id(), now);
         self.send(now);
@@ -138,8 +150,7 @@ impl HeadReader {
     pub fn tick(&mut self, now: Duration) {
         for (&volume, read) in &mut self.open {
             if read.pace.take_turn(now) {
-                let trail = &self.trails[&volume];
-                for cell in std::iter::once(trail.current).chain(trail.former) {
+                for cell in self.trails[&volume].choices(&self.listed) {
                     self.cells.entry(cell).or_default().push(volume);
                 }
             }
@@ -185,7 +196,9 @@ impl HeadReader {
         let Some(read) = self.open.get_mut(&volume) else { return };
         read.pace = RetryPace::default();
         read.pace.take_turn(now);
-        self.cells.entry(self.trails[&volume].current).or_default().push(volume);
+        if let Some(cell) = self.trails[&volume].first_choice(&self.listed) {
+            self.cells.entry(cell).or_default().push(volume);
+        }
     }
 
     fn take_welcome(&mut self, welcome: Envelope) {
@@ -193,7 +206,9 @@ impl HeadReader {
         let Some((&cell, queue)) = self.cells.iter_mut().find(is_awaited) else { return };
         if queue.session.take_welcome(welcome, &mut self.output) {
             queue.in_window.clear();
-            let waits = |volume: &&VolumeId| self.trails[*volume].current == cell;
+            let waits = |volume: &&VolumeId| {
+                self.trails[*volume].choices(&self.listed).any(|it| it == cell)
+            };
             self.open.keys().filter(waits).for_each(|&volume| queue.push(volume));
         }
     }

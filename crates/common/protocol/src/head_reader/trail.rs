@@ -4,16 +4,19 @@ use super::cell_session::BelievedCell;
 use super::{ReadHead, StoreRefusal};
 use crate::copied_volume::CopiedVolume;
 use crate::frame::Answer;
-use crate::ids::Lineage;
+use crate::ids::{Lineage, Route};
 use crate::record::{Record, VolumeState};
 
 pub(super) struct VolumeTrail {
     born_in: Lineage,
-    /// By the last manifest that the store has shown.
-    pinned: BelievedCell,
-    pub current: BelievedCell,
+    /// By the last believed manifest that the store has shown.
+    pinned: Option<BelievedCell>,
+    /// Where the volume is thought to be.
+    route: Route,
+    /// The identity there. None until a believed manifest or a cell has named one.
+    current: Option<BelievedCell>,
     /// It is asked too while the current one is silent, since the volume may have gone back.
-    pub former: Option<BelievedCell>,
+    former: Option<BelievedCell>,
     /// The most moves that any cell has told of. An answer with fewer is out of date.
     moves: u32,
 }
@@ -26,27 +29,40 @@ pub(super) enum TrailNews {
     InTransit,
 }
 
-fn pin_of(volume: &CopiedVolume) -> BelievedCell {
-    BelievedCell::new(volume.cell(), volume.manifest().signer_serial())
-}
-
 impl VolumeTrail {
     pub fn new(volume: &CopiedVolume) -> Self {
-        let pinned = pin_of(volume);
-        Self { born_in: volume.born_in(), pinned, current: pinned, former: None, moves: 0 }
+        let (born_in, route) = (volume.born_in(), volume.cell().route);
+        Self { born_in, pinned: None, route, current: None, former: None, moves: 0 }
     }
 
     /// A manifest may pin a cell that no trail leads to, as when the last one has been retired.
     pub fn take_manifest(&mut self, volume: &CopiedVolume) {
-        if std::mem::replace(&mut self.pinned, pin_of(volume)) != self.pinned {
-            self.go_to(self.pinned);
+        let pin = BelievedCell::new(volume.cell(), volume.manifest().signer_serial());
+        if self.pinned.replace(pin) != Some(pin) {
+            self.go_to(pin);
         }
     }
 
     fn go_to(&mut self, cell: BelievedCell) {
-        if cell != self.current {
-            self.former = Some(std::mem::replace(&mut self.current, cell));
+        if Some(cell) != self.current {
+            (self.former, self.route) = (self.current.replace(cell), cell.route);
         }
+    }
+
+    /// The cell to ask first, given those that the host lists.
+    pub fn first_choice(&self, listed: &[BelievedCell]) -> Option<BelievedCell> {
+        self.current.or_else(|| listed.iter().copied().find(|it| it.route == self.route))
+    }
+
+    /// The cells to ask while that is silent. Only if the host no longer lists it is every other one believed.
+    pub fn choices(&self, listed: &[BelievedCell]) -> impl Iterator<Item = BelievedCell> {
+        let is_gone = listed.iter().all(|it| it.route != self.route);
+        let is_new = |it: &BelievedCell| self.current.is_none_or(|current| current.id != it.id);
+        let others = listed
+            .iter()
+            .copied()
+            .filter(move |it| is_gone || it.route == self.route && is_new(it));
+        self.current.into_iter().chain(self.former).chain(others)
     }
 
     pub fn take_answer(
@@ -59,18 +75,23 @@ impl VolumeTrail {
             Answer::VolumeState(VolumeState::Live(record @ Record { moves, .. }))
                 if moves >= self.moves =>
             {
-                (self.current, self.former, self.moves) = (from, None, moves);
+                (self.current, self.former) = (Some(from), None);
+                (self.route, self.moves) = (from.route, moves);
                 ReadHead::Live(record)
             }
             Answer::VolumeState(VolumeState::Moved { to, moves })
-                if moves > self.moves || (moves == self.moves && from == self.current) =>
+                if moves > self.moves || (moves == self.moves && from.route == self.route) =>
             {
                 self.moves = moves;
                 self.go_to(BelievedCell::new(to, from.signer_serial));
-                return if self.current == from { TrailNews::InTransit } else { TrailNews::Moved };
+                return if self.current == Some(from) {
+                    TrailNews::InTransit
+                } else {
+                    TrailNews::Moved
+                };
             }
             Answer::VolumeState(VolumeState::Destroyed) => ReadHead::Destroyed,
-            _ if from != self.current => return TrailNews::InTransit,
+            _ if from.route != self.route => return TrailNews::InTransit,
             Answer::VolumeState(VolumeState::Unknown)
                 if self.moves == 0 && lineage == self.born_in =>
             {

@@ -13,6 +13,7 @@ use tallyguard_protocol::head_reader::{HeadReader, ReadHead, StoreRefusal};
 use tallyguard_protocol::ids::VolumeId;
 use tallyguard_protocol::keys::CellSecret;
 use tallyguard_protocol::record::{Command, Record, VolumeState};
+use tallyguard_protocol::store_settings::HostBriefing;
 use tallyguard_protocol::testbed::{PaperCell, Testbed};
 
 const TICK: Duration = Duration::from_millis(50);
@@ -89,6 +90,12 @@ impl Scene {
 
     fn put(&mut self, cell: usize, state: VolumeState) {
         self.cells[cell].answers.insert(self.volume.id(), Answer::VolumeState(state));
+    }
+
+    /// The host lists these cells.
+    fn list(&mut self, cells: &[usize]) {
+        let cells = cells.iter().map(|&at| self.cells[at].reference).collect();
+        self.reader.take_briefing(&HostBriefing { cells, ..HostBriefing::default() });
     }
 
     /// The cells' answers to all that the reader has sent.
@@ -210,6 +217,45 @@ fn it_finds_a_volume_that_came_back_from_a_cell_which_has_stopped() {
     assert_eq!(scene.read(), None);
     scene.put(0, VolumeState::Live(live(6, 2)));
     assert_eq!(scene.wait(), Some(ReadHead::Live(live(6, 2))));
+}
+
+#[test]
+fn it_asks_the_other_cells_only_once_its_host_no_longer_lists_the_one_that_it_knows() {
+    let mut scene = Scene::new();
+    scene.cells.extend([0, 1].map(|_| Cell::new(&scene.bed.paper_cell())));
+    scene.put(2, VolumeState::Live(live(5, 1)));
+    scene.list(&[0, 1, 2]);
+    scene.cells.remove(0);
+    assert_eq!(scene.read(), None);
+    scene.list(&[0, 1]);
+    assert_eq!(scene.wait(), Some(ReadHead::Live(live(5, 1))));
+}
+
+#[test]
+fn a_cell_that_only_an_older_key_pins_is_not_believed() {
+    let mut scene = Scene::new();
+    scene.cells.push(Cell::new(&scene.bed.paper_cell()));
+    scene.put(0, VolumeState::Live(live(5, 0)));
+    scene.put(1, VolumeState::Destroyed);
+    let (origin, false_cell) = (scene.paper.charter.body.rules.origin(), scene.cells[1].reference);
+    let forged = Testbed::program_manifest(origin, false_cell, "volume");
+    let forged = Testbed::with_copies(forged, scene.bed.group(1, &[0, 1, 2]), 1 << 30);
+    scene.volume =
+        CopiedVolume::verify(&scene.bed.signer(0).sign(forged), &scene.bed.authority).unwrap();
+    scene.list(&[0]);
+    assert_eq!(scene.read(), Some(ReadHead::Live(live(5, 0))));
+}
+
+#[test]
+fn it_believes_the_successor_that_its_host_lists_though_no_manifest_may_follow_it() {
+    let mut scene = Scene::new();
+    let secret = CellSecret::new(scene.bed.secret());
+    let first = scene.paper.charter.certificate.unverified().clone();
+    let certificate = CellCertificate { generation: 1, key: secret.signing().public(), ..first };
+    scene.cells[0] = Cell::of(&scene.paper, certificate, &secret);
+    assert_eq!(scene.read(), None);
+    scene.list(&[0]);
+    assert_eq!(scene.wait(), Some(ReadHead::Unborn));
 }
 
 #[test]

@@ -88,6 +88,7 @@ impl Replica {
         {
             self.refuse(oldest, LinkRefusal::BadRequest, around);
         }
+        self.trial = None;
         let (claim, question, pin, watch) = (None, None, None, None);
         let linked =
             LinkedLaunch { launch, machine, manifest, claim, question, pin, watch, untaken: 0 };
@@ -222,7 +223,7 @@ impl Replica {
             }
         }
         if let Some(manifest) = manifest {
-            // Its room was reserved when it linked.
+            // Signing overfills no group, and an older key's room is reserved only now.
             _ = self.admit(&manifest, true, around);
         }
     }

@@ -137,8 +137,9 @@ impl Replica {
                     self.manifests.settled.or((question.head == Digest::EMPTY)
                         .then(|| self.manifests.latest().group_id()));
                 let has_owner = self.launches.values().any(|it| it.is_owner());
-                let cover =
-                    group.filter(|_| lacks.is_none()).map(|group| Cover { group, has_owner });
+                let cover = group
+                    .filter(|_| lacks.is_none() && !self.is_on_trial())
+                    .map(|group| Cover { group, has_owner });
                 around.answer(question.link, 0, FromStore::Covered { id, volume: self.id, cover });
             } else {
                 let mut status = self.status(around.now);

@@ -14,6 +14,7 @@ mod log_index;
 mod looks;
 mod scrub;
 mod sweep;
+mod trial;
 mod vacancy;
 
 use crate::interface::DiskTask;
@@ -41,6 +42,7 @@ use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::head_reader::ReadHead;
 use tallyguard_protocol::ids::{Digest, PublicKey, VolumeId};
 use tallyguard_protocol::record::Record;
+use trial::VolumeTrial;
 use vacancy::OwnerSigns;
 
 /// A copy that was whole this recently is only moments behind a busy owner.
@@ -54,6 +56,9 @@ pub(crate) struct Replica {
     pub manifests: KnownManifests,
     is_label_old: bool,
     is_labelling: bool,
+    /// The most space that a believed manifest gives it.
+    granted: u64,
+    trial: Option<VolumeTrial>,
     /// The quota that is set aside for it. None for a spare that does not stand in.
     reserved: Option<u64>,
     stage: ReplicaStage,
@@ -111,6 +116,8 @@ impl Replica {
             manifests: KnownManifests::new(manifest, around.settings.machine),
             is_label_old: false,
             is_labelling: false,
+            granted: 0,
+            trial: None,
             reserved: None,
             stage: ReplicaStage::Closed(around.now),
             jobs: 0,
@@ -149,7 +156,8 @@ impl Replica {
         self.stage == ReplicaStage::Gone
     }
 
-    /// Takes note of a manifest, unless the store has no room for its quota.
+    /// Takes note of a manifest, unless the store has no room for its quota. A key that may be retired grants
+    /// no space, until the mesh has let its launch claim the volume.
     pub fn admit(
         &mut self,
         manifest: &Arc<CopiedVolume>,
@@ -165,9 +173,13 @@ impl Replica {
         }
         let (mut manifests, machine) = (self.manifests.clone(), around.settings.machine);
         manifests.add(manifest, is_the_owners);
+        let is_believed = is_the_owners || !around.may_be_retired(manifest);
+        let granted = self.granted.max(if is_believed { manifest.space() } else { 0 });
         if self.reserved.is_some() || manifests.is_home(machine) {
-            self.reserve(manifests.space().max(self.reserved.unwrap_or(0)), around)?;
+            self.reserve(granted, around)?;
         }
+        self.granted = granted;
+        self.trial.take_if(|_| is_believed);
         self.is_label_old |= manifests != self.manifests;
         self.manifests = manifests;
         let peers = self.manifests.machines().into_iter().filter(|it| *it != machine);
@@ -178,7 +190,7 @@ impl Replica {
     pub fn stand_in(&mut self, around: &mut Surroundings) -> Result<(), LinkRefusal> {
         self.departure = Departure::postponed(around);
         if self.reserved.is_none() {
-            self.reserve(self.manifests.space(), around)?;
+            self.reserve(self.granted, around)?;
             self.heads.want(self.manifests.latest());
         }
         Ok(())
@@ -196,8 +208,8 @@ impl Replica {
     /// A copy that is on the disk already is kept, whatever the room.
     fn keep(&mut self, around: &mut Surroundings) {
         if self.reserved.is_none() {
-            self.reserved = Some(self.manifests.space());
-            around.reserved = around.reserved.saturating_add(self.manifests.space());
+            self.reserved = Some(self.granted);
+            around.reserved = around.reserved.saturating_add(self.granted);
         }
     }
 
@@ -234,6 +246,7 @@ impl Replica {
             ReplicaStage::Loading | ReplicaStage::Open => {
                 self.stage = ReplicaStage::Open;
                 self.leave_if_covered(around, wake);
+                self.judge_trial(around, wake);
                 if self.stage != ReplicaStage::Open {
                     return self.advance(around);
                 }
@@ -346,6 +359,7 @@ impl Replica {
             (DiskTask::Open, Ok(ShelfReply::Files(files))) => {
                 if !files.is_empty() {
                     self.keep(around);
+                    self.trial = None;
                 }
                 self.looks.end();
                 (self.files, self.may_have_chores) = (Holdings::found(files), true);

@@ -10,9 +10,12 @@ use std::time::Duration;
 use tallyguard_copies::{FromStore, LinkRefusal, MAX_VOLUMES_LISTED, Shortfall, ToStore};
 use tallyguard_layout::GroupId;
 use tallyguard_protocol::ids::{PublicKey, VolumeId};
+use tallyguard_protocol::planted::Size;
 
 /// The most introductions for one answer. The next offer follows them, so a link's backlog stays small.
 const MAX_INTRODUCTIONS: usize = 512;
+/// The most volumes that are on trial on one peer's word. It offers the rest again.
+const MAX_TRIALS: Size = Size { usual: 1024, shrunk: 2 };
 
 #[derive(Debug, Default)]
 pub(super) struct GossipTimes {
@@ -51,7 +54,9 @@ impl StoreCore {
 
     pub(super) fn offer_to(&mut self, machine: PublicKey) {
         self.gossip.called.remove(&machine);
-        let shared = self.volumes.iter().filter(|it| it.1.manifests.lists(machine));
+        // Two stores could otherwise keep an invented volume on trial for ever.
+        let shared =
+            self.volumes.iter().filter(|it| it.1.manifests.lists(machine) && !it.1.is_on_trial());
         let shared = Vec::from_iter(shared.map(|(id, it)| (*id, it.manifests.latest().group_id())));
         for volumes in shared.chunks(MAX_VOLUMES_LISTED) {
             self.around.tell_peer(machine, ToStore::Offer(volumes.to_vec()));
@@ -92,14 +97,26 @@ impl StoreCore {
         }
     }
 
-    /// A manifest is signed, so it matters little who passes it on. But only a member may call a spare.
+    /// A manifest is signed, so unless its key may be retired, it matters little who passes it on. But only a
+    /// member may call a spare.
     pub(super) fn take_introduction(&mut self, from: PublicKey, label: &[u8], is_needed: bool) {
         let mut manifests = manifests_in(label, &self.around.settings.authority);
         // An earlier group that lacks this machine still says whom to fetch from.
         manifests.sort_by_key(|it| it.group().zone_of(self.around.settings.machine).is_none());
+        manifests.retain(|it| self.is_plausible(it));
         for manifest in manifests.into_iter().map(Arc::new) {
+            let needs_a_trial = self.needs_a_trial(&manifest);
+            // A spare fetches nothing until it is needed, so its trial could not end.
+            let would_fetch = is_needed || manifest.homes().contains(&self.around.settings.machine);
+            let trials = || self.volumes.values().filter(|it| it.is_on_trial_for(from)).count();
+            if needs_a_trial && !(would_fetch && trials() < MAX_TRIALS.get()) {
+                continue;
+            }
             let mut outcome = self.admit(&manifest);
             self.with(manifest.id(), |volume, around| {
+                if needs_a_trial {
+                    volume.put_on_trial(from, around);
+                }
                 if is_needed && outcome.is_ok() && volume.manifests.lists(from) {
                     outcome = volume.stand_in(around);
                 }
@@ -128,7 +145,7 @@ impl StoreCore {
         if !self.around.peers.machines().any(|it| self.is_silent(it)) {
             return;
         }
-        let holders = self.volumes.iter().filter(|it| it.1.is_holder());
+        let holders = self.volumes.iter().filter(|it| it.1.is_holder() && !it.1.is_on_trial());
         let calls =
             holders.flat_map(|(id, volume)| self.needed_spares(volume).map(|spare| (spare, *id)));
         let calls = Vec::from_iter(calls.filter(|it| self.around.peers.is_up(it.0)));

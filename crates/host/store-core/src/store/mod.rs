@@ -19,6 +19,7 @@ use tallyguard_copies::{FromStore, LinkRefusal, MAX_VOLUMES_LISTED, Shortfall, T
 use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::ids::{Digest, PublicKey, VolumeId};
 use tallyguard_protocol::store_link::LinkPeer;
+use tallyguard_protocol::store_settings::HostBriefing;
 
 const MAX_DESTROYED: usize = 1 << 14;
 const LABELS_PAUSE: Duration = Duration::from_secs(5);
@@ -48,9 +49,14 @@ impl StoreCore {
     }
 
     /// Tells it the serial of the key that signed the store itself. An older key may be retired, so its manifests
-    /// then add no group and no space to a known volume, unless the mesh names their launch as the owner.
+    /// then grant no space and name only planned groups, unless the mesh names their launch as the owner.
     pub fn set_signer_serial(&mut self, serial: u32) {
         self.around.signer_serial = serial;
+    }
+
+    /// Tells it which groups the operator has planned.
+    pub fn take_briefing(&mut self, briefing: &HostBriefing) {
+        self.around.planned_groups.clone_from(&briefing.groups);
     }
 
     /// The next thing to do. Take them all after each call that changes the core.
@@ -117,6 +123,7 @@ impl StoreCore {
             }
             self.destroyed.extend(volume.is_destroyed().then_some(id));
             self.volumes.remove(&id);
+            self.around.outputs.push_back(StoreOutput::ForgetHead(id));
         } else if wake_at != volume.wake_at {
             self.wakes.remove(&(volume.wake_at, id));
             self.wakes.insert((wake_at, id));
@@ -166,27 +173,35 @@ impl StoreCore {
             self.around.totals.disk_failures += 1;
             return self.labels_at = Some(self.around.now + LABELS_PAUSE);
         };
-        // What is on the disk is kept even if the capacity has shrunk since, or the signing key has changed.
+        // What is on the disk is kept even if the capacity has shrunk since.
         let capacity = std::mem::replace(&mut self.around.settings.capacity, u64::MAX);
-        let serial = std::mem::take(&mut self.around.signer_serial);
         for label in labels {
             for manifest in manifests_in(&label, &self.around.settings.authority) {
+                let (id, needs_a_trial) = (manifest.id(), self.needs_a_trial(&manifest));
                 _ = self.admit(&Arc::new(manifest));
+                // That ends at once if the volume has files.
+                if let Some(volume) = self.volumes.get_mut(&id).filter(|_| needs_a_trial) {
+                    volume.put_on_trial(self.around.settings.machine, &self.around);
+                }
             }
         }
-        (self.around.settings.capacity, self.around.signer_serial) = (capacity, serial);
+        self.around.settings.capacity = capacity;
         self.with_each(|_| {});
+    }
+
+    fn needs_a_trial(&self, manifest: &CopiedVolume) -> bool {
+        self.around.may_be_retired(manifest) && !self.volumes.contains_key(&manifest.id())
+    }
+
+    fn is_plausible(&self, manifest: &CopiedVolume) -> bool {
+        !self.around.may_be_retired(manifest)
+            || self.around.planned_groups.contains(&manifest.group_id().hash)
     }
 
     /// Whoever calls this must then let the volume act.
     fn admit(&mut self, manifest: &Arc<CopiedVolume>) -> Result<(), LinkRefusal> {
         if let Some(volume) = self.volumes.get_mut(&manifest.id()) {
-            let may_be_retired = manifest.group_id().signer_serial < self.around.signer_serial;
-            return if may_be_retired {
-                Ok(())
-            } else {
-                volume.admit(manifest, false, &mut self.around)
-            };
+            return volume.admit(manifest, false, &mut self.around);
         }
         if self.destroyed.contains(&manifest.id()) {
             return Err(LinkRefusal::Destroyed);
@@ -210,6 +225,9 @@ impl StoreCore {
             (program.launch, program.machine, Arc::new(program.volume));
         let lists = |machine| manifest.group().zone_of(machine).is_some();
         let admitted = match lists(machine) && lists(self.around.settings.machine) {
+            true if self.volumes.contains_key(&manifest.id()) && !self.is_plausible(&manifest) => {
+                Ok(())
+            }
             true => self.admit(&manifest),
             false => Err(LinkRefusal::NotInGroup),
         };

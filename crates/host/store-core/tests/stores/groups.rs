@@ -2,8 +2,11 @@
 
 use crate::world::*;
 use tallyguard_copies::{FromStore, Shortfall, ToStore};
+use tallyguard_protocol::planted::Size;
 use tallyguard_protocol::record::{Command, Record, VolumeState};
 use tallyguard_protocol::store_link::{LinkPeer, StorePeer};
+use tallyguard_protocol::store_settings::HostBriefing;
+use tallyguard_protocol::wire::Format;
 use tallyguard_store_core::{Shelf, ShelfOp, ShelfReply};
 
 /// The home of each zone, and its spare.
@@ -160,6 +163,59 @@ fn a_key_older_than_the_stores_own_raises_no_quota_unless_the_mesh_accepts_its_l
     world.tell_all(&launch, ToStore::Claimed { epoch: world.record().epoch });
     world.wait(SECOND);
     assert_eq!(reserved(&world), [2 * SPACE; 2]);
+}
+
+/// Store 0 starts on an empty disk, and a newer key has signed it than any manifest.
+fn replace_the_disk_under_a_newer_key(world: &mut World, planned: &[u64]) {
+    world.kill(0);
+    world.sabotage(0).wipe();
+    world.start(0);
+    world.fleet.set_signer_serial(0, u32::MAX);
+    let groups = vec![world.bed.group(1, planned).hash()];
+    world.fleet.brief(0, &HostBriefing { groups, ..HostBriefing::default() });
+}
+
+/// Store 3 passes on manifests for these volumes, which name the world's present group.
+fn introduce(world: &mut World, volumes: impl IntoIterator<Item = String>) {
+    let machine = world.bed.machine(3).key.public();
+    let peer = StorePeer { machine, launch: world.launch().peer.launch };
+    let link = world.connect(0, LinkPeer::Store(peer)).unwrap();
+    for volume in volumes {
+        let manifest = world.manifest(&volume, 0, 100 * SPACE).volume;
+        let warrant = Format::new("store label", 1).encode(&vec![manifest.manifest()]).into();
+        world.send(0, link, ToStore::Introduce { warrant, is_needed: true });
+    }
+}
+
+#[test]
+fn an_older_key_fills_no_empty_store_and_leads_none_astray_though_its_idle_volume_is_mended() {
+    let mut world = World::new(6, 0);
+    world.group = (vec![0, 1, 2], 1);
+    let owner = world.filled();
+    world.end(owner);
+    [1, 2].into_iter().for_each(|store| world.kill(store));
+    replace_the_disk_under_a_newer_key(&mut world, &[0, 1, 2]);
+    let census = |world: &World| {
+        let it = world.fleet.core(0).unwrap().census();
+        (it.whole + it.mending + it.lacking + it.spare, it.reserved)
+    };
+    for number in 2..7 {
+        world.group = (vec![0, 4, 5], number);
+        introduce(&mut world, ["volume".into()]);
+    }
+    assert_eq!(census(&world), (0, 0), "a group that nobody planned was believed");
+
+    world.group = (vec![0, 1, 2], 1);
+    Size::shrink_all(|| introduce(&mut world, (0..5).map(|it| format!("invented-{it}"))));
+    assert_eq!(census(&world), (2, 0));
+    [1, 2].into_iter().for_each(|store| world.start(store));
+    assert!(world.mends(0, 2 * PERIODS.look));
+    world.wait(3 * PERIODS.look);
+    assert_eq!((census(&world), world.has_head(0)), ((1, 0), true));
+    let mut owner = world.boot();
+    world.write(&mut owner, 1);
+    world.wait(SECOND);
+    assert_eq!(census(&world), (1, SPACE));
 }
 
 /// A spare that stands in for a home, which is dead.

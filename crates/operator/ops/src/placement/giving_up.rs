@@ -12,7 +12,6 @@ use crate::files::document::{
 };
 use crate::records::mesh_dir::CONFIG;
 use crate::records::names::Names;
-use crate::records::register::{Register, RegisteredCopies};
 use crate::records::{floor_records, gone};
 use crate::volumes::redirects::{GIVEN_UP_ELSEWHERE, LOST, REDIRECTS, Redirects};
 use crate::volumes::trails::{self, Trail};
@@ -20,7 +19,7 @@ use crate::waiting::on_all_cores;
 use crate::{MeshDir, invalid, unavailable};
 use anyhow::{Context, Result};
 use serde::Serialize;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
 use std::time::Duration;
 use tallyguard_protocol::census::Whereabouts;
@@ -33,7 +32,7 @@ use toml_edit::{DocumentMut, Item, Value};
 const SET_ASIDE: &str = "given-up";
 
 /// A volume that has been neither booted nor written since it left. If its program runs, that may not
-/// know of the move. With copies only a boot counts, since that is what gives the stores a new manifest.
+/// know of the move.
 #[derive(Debug, Serialize)]
 pub struct IdleVolume {
     pub volume: String,
@@ -87,15 +86,7 @@ impl Departed {
         self.trails.len()
     }
 
-    /// If their programs `are_stopped`, it gives only those with copies, whose stores never stop.
-    pub fn idle(
-        &self,
-        mesh: &MeshDir,
-        are_stopped: bool,
-        timeout: Duration,
-    ) -> Result<Vec<IdleVolume>> {
-        let copied = Register::read(&mesh.path)?.with_copies()?;
-        let copied = HashSet::<_>::from_iter(copied.iter().map(RegisteredCopies::id));
+    pub fn idle(&self, mesh: &MeshDir, timeout: Duration) -> Result<Vec<IdleVolume>> {
         let idle_on = |volume: VolumeId, row: Whereabouts| match row {
             Whereabouts::Here { machine, counter } => {
                 (self.owned_at.get(&volume) >= Some(&counter)).then_some((volume, machine))
@@ -106,10 +97,8 @@ impl Departed {
         let mut doubted = BTreeMap::<Route, Vec<VolumeId>>::new();
         let mut idle = BTreeMap::<VolumeId, Option<MachineTag>>::new();
         for trail in &self.trails {
-            match trail.row.and_then(|row| idle_on(trail.volume, row)) {
-                Some(unbooted) if copied.contains(&trail.volume) => idle.extend([unbooted]),
-                Some(_) if !are_stopped => doubted.entry(trail.at).or_default().push(trail.volume),
-                _ => {}
+            if trail.row.and_then(|row| idle_on(trail.volume, row)).is_some() {
+                doubted.entry(trail.at).or_default().push(trail.volume);
             }
         }
         let inspect =

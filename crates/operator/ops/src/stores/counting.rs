@@ -122,7 +122,7 @@ pub(crate) fn count_by(
     let elsewhere = counts.extract_if(.., |it| !it.is_named && it.named_group().is_some());
     let elsewhere = elsewhere.filter_map(|it| Some((it.named_group()?, it.volume)));
     let planned = |(id, volume): (GroupId, RegisteredCopies)| match plan.group(id.number) {
-        Ok(group) if group.id(id.signer_serial) == id => Ok((id.number, volume)),
+        Ok(group) if group.hash() == id.hash => Ok((id.number, volume)),
         _ => Err(invalid!(
             "volume {:?} is kept by a group {} that this mesh directory has not planned; merge in \
              the one that has",
@@ -218,7 +218,7 @@ fn count_batch(
         }
     }
     for count in &mut counts {
-        count.is_named = count.named_group().is_some_and(|id| group.id(id.signer_serial) == id);
+        count.is_named = count.named_group().is_some_and(|id| id.hash == group.hash());
     }
     Ok(counts)
 }

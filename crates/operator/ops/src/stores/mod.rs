@@ -3,6 +3,7 @@
 //! The config lists the hosts, and [`planner`] puts them in groups. The register records each volume's
 //! group and space, and its manifests carry both.
 
+pub mod briefing;
 pub mod counting;
 pub mod hosts;
 pub mod outdated;

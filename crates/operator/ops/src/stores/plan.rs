@@ -89,6 +89,12 @@ impl StorePlan {
         Ok(latest)
     }
 
+    /// The group that this one of the plan's has replaced.
+    pub fn predecessor(&self, group: &StoreGroup) -> Option<&StoreGroup> {
+        let planned = self.groups.iter().find(|it| it.group.number == group.number)?;
+        self.group(planned.replaces?).ok()
+    }
+
     /// Those that nothing has replaced.
     pub fn current(&self) -> impl Iterator<Item = &StoreGroup> {
         let replaced =

@@ -29,7 +29,7 @@ use tallyguard_adversary::net::Captured;
 use tallyguard_dev::Reserved;
 use tallyguard_protocol::group::COPIES;
 use tallyguard_protocol::ids::{Digest, VolumeId};
-use tallyguard_protocol::store_settings::{StoreAddresses, StoreSettings};
+use tallyguard_protocol::store_settings::{HostBriefing, StoreAddresses, StoreSettings};
 use tallyguard_protocol::token::Credentials;
 use tallyguard_sdk::copies::LinkUse;
 use tallyguard_store_core::LinkNumber;
@@ -69,9 +69,11 @@ impl RealStores {
                 agent: doors.address(index)?,
                 listen: addresses[index],
                 metrics: None,
-                stores: StoreAddresses(peers.collect()),
+                briefing: HostBriefing {
+                    stores: StoreAddresses(peers.collect()),
+                    ..HostBriefing::default()
+                },
                 capacity: Some(u64::MAX / 2),
-                signer_floor: 0,
             };
             let (home, is_slow) =
                 (folder.join(format!("host-{host}")), SlowSpells::of(setup.plan, host).is_some());

@@ -1,0 +1,27 @@
+//! What a host tells its store, from its copy of the mesh directory.
+
+use super::hosts::StoreHosts;
+use super::plan::StorePlan;
+use crate::MeshDir;
+use crate::cell::Cell;
+use anyhow::Result;
+use tallyguard_protocol::group::StoreGroup;
+use tallyguard_protocol::ids::PublicKey;
+use tallyguard_protocol::store_settings::HostBriefing;
+
+pub fn briefing_for(mesh: &MeshDir, machine: PublicKey, signer_floor: u32) -> Result<HostBriefing> {
+    let founded = mesh.cells().into_iter().filter(Cell::is_founded);
+    let cells = founded.map(|cell| Ok(cell.charter()?.reference())).collect::<Result<_>>()?;
+    // No head names an earlier group than the last but one, since a group changes only once all have left that.
+    let plan = StorePlan::read(&mesh.path)?;
+    let lines =
+        plan.current().map(|it| Vec::from_iter([it].into_iter().chain(plan.predecessor(it))));
+    let own = lines.filter(|line| line.iter().any(|group| group.zone_of(machine).is_some()));
+    let groups = own.flatten().map(StoreGroup::hash).collect();
+    Ok(HostBriefing {
+        stores: StoreHosts::with_keys_in(mesh).addresses(),
+        cells,
+        groups,
+        signer_floor,
+    })
+}
