@@ -285,6 +285,15 @@ groups:
           description: >-
             The relay is at its limit on clients. Raise its limit on open files, or add a gateway.
           runbook: crates/host/relay/src/design.md#limits
+      - alert: TallyguardHostDiskStalls
+        expr: increase(tallyguard_relay_disk_stall_seconds_total[5m]) > 5
+        labels: { severity: page }
+        annotations:
+          summary: Programs behind the agent {{ $labels.instance }} are waiting for a stalled disk.
+          description: >-
+            A volume with one copy takes no write while its host's disk stalls. The mesh is not at fault. Mend that
+            disk, or give its volumes three copies. Any program on the host can also say this falsely.
+          runbook: docs/operate/volumes.md#if-a-disk-stalls
       - alert: TallyguardForgedAnswers
         expr: increase(tallyguard_relay_complaints_total[10m]) > 0
         labels: { severity: ticket }

@@ -5,6 +5,7 @@ use serde::Serialize;
 use std::path::PathBuf;
 use std::time::Duration;
 use tallyguard_ops::files::config::{Address, Name};
+use tallyguard_ops::records::floor_records;
 use tallyguard_ops::stores::hosts::StoreHost;
 use tallyguard_ops::stores::visit::StoreVisit;
 use tallyguard_ops::{MeshDir, in_parallel};
@@ -17,7 +18,7 @@ const MOST_ROWS: usize = 24;
 pub struct StoreReport {
     machine: Name,
     zone: String,
-    /// `up` once it has proved itself and answered, and `down` otherwise.
+    /// `up` once it has proved itself and answered, unless it is revoked or retired, and `down` otherwise.
     state: &'static str,
     address: Address,
     pid: Option<u32>,
@@ -27,8 +28,20 @@ pub struct StoreReport {
 }
 
 pub fn of_mesh(mesh: &MeshDir, timeout: Option<Duration>) -> Vec<StoreReport> {
+    if mesh.config.hosts.is_empty() {
+        return Vec::new();
+    }
+    // The rest of `status` says what is wrong with the floors' files.
+    let floors = floor_records::all_on_file(&mesh.path).unwrap_or_default();
     in_parallel(&mesh.config.hosts, |config| {
-        let visit = |host| StoreVisit::open(&mesh.authority, &host, timeout.unwrap_or(TIMEOUT));
+        let visit = |host| {
+            StoreVisit::open_if_believed(
+                &mesh.authority,
+                &floors,
+                &host,
+                timeout.unwrap_or(TIMEOUT),
+            )
+        };
         let note = StoreHost::of(mesh, config).and_then(visit).err();
         let (data_dir, pid) = tallyguard_dev::local_store(mesh, &config.machine).unzip();
         StoreReport {

@@ -2,6 +2,7 @@
 
 mod names;
 mod reload;
+mod stalled_disk;
 
 use crate::support::{
     BINARY, Local, Process, Program, Signal, Slot, eventually, run, signal, tallyguard,

@@ -19,6 +19,8 @@ pub const MAX_INSTALL: usize = 1 << 20;
 pub const DATAGRAMS_WANTED: Route = Route(*b"udp-key?");
 /// A probe with this route says that the answer with its tag was no good.
 pub const COMPLAINT: Route = Route(*b"no-good!");
+/// A probe with this route tells an agent that its sender has waited one more second for its disk.
+pub const DISK_STALLS: Route = Route(*b"stalled!");
 pub const DATAGRAM_KEY_LEN: usize = 12;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -33,6 +33,13 @@ pub struct StoreFloors {
     pub signer_serial: u32,
 }
 
+impl StoreFloors {
+    pub fn reach(self, floors: Self) -> bool {
+        self.security_version >= floors.security_version
+            && self.signer_serial >= floors.signer_serial
+    }
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct StoreGroup {

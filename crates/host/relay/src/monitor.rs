@@ -105,6 +105,11 @@ impl Collector for Monitor {
                 "Answers that a program found to be forged or damaged",
                 counts.complaints,
             ),
+            (
+                "disk_stall_seconds",
+                "Time for which programs with one copy waited for a stalled disk",
+                counts.disk_stall_seconds,
+            ),
             ("upstream_links_lost", "Links to nodes or gateways that ended", counts.links_lost),
             ("datagrams", "Datagrams of requests taken from agents", clients.datagrams),
             ("clients_cut", "Clients dropped for bad bytes or for not reading", clients.cut),

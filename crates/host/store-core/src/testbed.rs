@@ -430,6 +430,7 @@ impl StoreFleet {
         if !self.cuts.contains(&(store, peer)) {
             self.stores[peer].accepted.insert(link, Some(store));
             let dialler = StorePeer {
+                meets: Default::default(),
                 machine: self.stores[store].settings.machine,
                 launch: OwnerId([0; 16]),
             };

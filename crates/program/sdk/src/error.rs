@@ -109,16 +109,21 @@ impl From<io::Error> for Error {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 pub enum Stall {
-    /// No majority of the mesh answered within [`Options::timeout`](crate::Options::timeout), or the disk did not.
-    #[error("no majority of the mesh answered in time, or the disk did not")]
+    /// No majority of the mesh answered within [`Options::timeout`](crate::Options::timeout), or the disk was slow.
+    #[error("no majority of the mesh answered in time, or the disk was slow")]
     Timeout,
+    /// The time ran out while a volume with one copy waited for its disk, and not for the mesh.
+    #[error(
+        "the volume's disk has stalled; check this host's disk, or give the volume three copies"
+    )]
+    DiskStalled,
     /// Another instance kept changing the volume, or a copy its files, so the boot won no claim.
     #[error(
         "another instance kept changing the volume, or a copy its files, so no claim was won; to take over \
          from a busy owner in another directory, stop that owner or promote a standby"
     )]
     Contested,
-    /// A boot of a volume with copies timed out, since stores in two zones did not give receipts for its state.
+    /// A boot or a call of a volume with copies timed out, since stores in two zones did not give receipts for its state.
     #[error(
         "stores in two zones did not give receipts for the volume in time, or after a recovery not \
          every store of two zones answered; see `tallyguard volume copies`"

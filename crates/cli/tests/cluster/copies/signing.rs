@@ -91,6 +91,7 @@ fn a_retired_store_is_believed_by_no_cell_and_by_no_later_manifest() {
     mesh.local.hosts()[0].start().unwrap();
     run(&mut mesh.command(&["order", "program-floor", "tallyguard-store", "2", "--yes"])).ok();
     store("1").fails(2, "version 2 or later");
+    assert!(await_copies(&mesh, "ledger", 1).to_string().contains("is retired"));
     Program::start(on_host(&mesh, "kv", "ledger", 0).args(["--timeout", "1"]))
         .refused("unavailable", 3);
 
@@ -144,6 +145,10 @@ fn a_revoked_host_gets_no_new_volume_and_loses_its_place() {
     let revoked = json_of(&mesh, "volume homes ledger")["homes"][0].as_str().unwrap().to_owned();
     json_of(&mesh, &format!("order revoke-machine {revoked} --yes"));
     sign(&mesh, "--volume new --copies 3 --space 1GiB").fails(2, "stores plan");
+    assert!(await_copies(&mesh, "ledger", 2).to_string().contains("its machine is revoked"));
+    assert!(mesh.status()["stores"].to_string().contains("its machine is revoked"));
+    let other = json_of(&mesh, "volume homes ledger")["homes"][1].as_str().unwrap().to_owned();
+    run(&mut mesh.command(&["stores", "safe-to-stop", &other])).fails(3, "not safe");
     let plan = json_of(&mesh, "stores plan");
     assert_eq!(plan["groups"][0]["hosts"].as_array().unwrap().len(), 5, "{plan}");
     assert_eq!(json_of(&mesh, "stores outdated")["volumes"][0], "ledger");

@@ -2,7 +2,7 @@
 
 use crate::authority::Authority;
 use crate::copied_volume::CopiedVolume;
-use crate::group::{Copies, ZoneIndex};
+use crate::group::{Copies, StoreFloors, ZoneIndex};
 use crate::ids::{OwnerId, PublicKey};
 use crate::manifest::Role;
 use crate::signed::Untrusted;
@@ -21,6 +21,8 @@ pub enum LinkPeer {
 pub struct StorePeer {
     pub machine: PublicKey,
     pub launch: OwnerId,
+    /// The highest floors that it meets.
+    pub meets: StoreFloors,
 }
 
 /// A program whose group has both its own machine and this store's.
@@ -85,16 +87,18 @@ impl Standpoint {
             return Err(Untrusted::RetiredSigner);
         }
         let (launch, security_version) = (key.owner_id(), manifest.security_version);
-        let store = LinkPeer::Store(StorePeer { machine, launch });
+        let meets = StoreFloors { security_version, signer_serial };
+        let store = LinkPeer::Store(StorePeer { machine, launch, meets });
         match (&self.kind, &manifest.role) {
             (EndKind::Store(_) | EndKind::Visitor, Role::Store) => Ok(store),
             (EndKind::Program(own_machine, copies), Role::Store) => {
                 copies.group.zone_of(*own_machine).ok_or(Untrusted::OutsideGroup("program"))?;
                 copies.group.zone_of(machine).ok_or(Untrusted::OutsideGroup("store"))?;
-                let floors = copies.store_floors;
-                let is_current = security_version >= floors.security_version
-                    && signer_serial >= floors.signer_serial;
-                if is_current { Ok(store) } else { Err(Untrusted::RetiredStore) }
+                if meets.reach(copies.store_floors) {
+                    Ok(store)
+                } else {
+                    Err(Untrusted::RetiredStore)
+                }
             }
             (EndKind::Program(..) | EndKind::Visitor, _) => Err(Untrusted::Role("a store")),
             (EndKind::Store(own_machine), _) => {

@@ -17,6 +17,8 @@ pub struct Counts {
     pub ejections: u64,
     /// Answers that clients have called no good.
     pub complaints: u64,
+    /// What programs say that they have waited for stalled disks.
+    pub disk_stall_seconds: u64,
     /// Links that had been working, and closed.
     pub links_lost: u64,
 }

@@ -51,7 +51,7 @@ use routes::{NO_CELL, Routes};
 use std::time::{Duration, Instant};
 use sweep::SWEEP_EVERY;
 use table::{Attempt, InsertError, PendingRequest, RequestTable, SentRequest};
-use tallyguard_protocol::envelope::{COMPLAINT, Envelope, Kind, RoutingHint};
+use tallyguard_protocol::envelope::{COMPLAINT, DISK_STALLS, Envelope, Kind, RoutingHint};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::timing::TIMINGS_WANTED;
 use tallyguard_protocol::wire::{self, Malformed};
@@ -217,6 +217,7 @@ impl Relay {
             Kind::Probe if envelope.route == COMPLAINT => {
                 self.take_complaint(client, envelope.tag, now, out)
             }
+            Kind::Probe if envelope.route == DISK_STALLS => self.counts.disk_stall_seconds += 1,
             Kind::Probe => {
                 self.notify(client, envelope.tag, out);
                 if self.set_timed(client, envelope.route == TIMINGS_WANTED) {

@@ -247,7 +247,11 @@ fn only_the_volumes_own_launches_and_stores_may_read_it() {
     let answer = |bytes: &'static [u8]| FromStore::Bytes { id: 7, bytes: bytes.into() };
     let store = |world: &World, number| {
         let (machine, launch) = (world.bed.machine(number).key.public(), owner.peer.launch);
-        LinkPeer::Store(tallyguard_protocol::store_link::StorePeer { machine, launch })
+        LinkPeer::Store(tallyguard_protocol::store_link::StorePeer {
+            meets: Default::default(),
+            machine,
+            launch,
+        })
     };
     let program = |world: &World, name, machine| {
         LinkPeer::Program(world.manifest(name, machine, SPACE).into())

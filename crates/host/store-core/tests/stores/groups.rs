@@ -69,7 +69,7 @@ fn a_new_groups_stores_copy_the_volume_before_the_claim() {
     // The dropped machine is served no more.
     world.beat(&mut owner);
     let (machine, launch) = (world.bed.machine(0).key.public(), owner.peer.launch);
-    let dropped = StorePeer { machine, launch };
+    let dropped = StorePeer { meets: Default::default(), machine, launch };
     let (volume, head) = (world.volume, world.head());
     let answer = world.call(2, LinkPeer::Store(dropped), ToStore::Locate { volume, head });
     assert_eq!(answer, FromStore::Located { volume, head, log: None });
@@ -141,7 +141,11 @@ fn a_store_does_not_leave_on_the_word_of_strangers_alone() {
     let Ok(ShelfReply::Labels(labels)) = world.fleet.shelf(3).run(&ShelfOp::Labels) else {
         panic!()
     };
-    let peer = StorePeer { machine: world.bed.machine(3).key.public(), launch: owner.peer.launch };
+    let peer = StorePeer {
+        meets: Default::default(),
+        machine: world.bed.machine(3).key.public(),
+        launch: owner.peer.launch,
+    };
     let link = world.connect(0, LinkPeer::Store(peer)).unwrap();
     world.send(0, link, ToStore::Introduce { warrant: labels[0].clone(), is_needed: false });
     world.wait(10 * PERIODS.look);
@@ -178,7 +182,7 @@ fn replace_the_disk_under_a_newer_key(world: &mut World, planned: &[u64]) {
 /// Store 3 passes on manifests for these volumes, which name the world's present group.
 fn introduce(world: &mut World, volumes: impl IntoIterator<Item = String>) {
     let machine = world.bed.machine(3).key.public();
-    let peer = StorePeer { machine, launch: world.launch().peer.launch };
+    let peer = StorePeer { meets: Default::default(), machine, launch: world.launch().peer.launch };
     let link = world.connect(0, LinkPeer::Store(peer)).unwrap();
     for volume in volumes {
         let manifest = world.manifest(&volume, 0, 100 * SPACE).volume;

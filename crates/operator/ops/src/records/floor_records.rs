@@ -260,7 +260,7 @@ pub fn highest_in_any_cell(mesh: &Path) -> Result<FloorLevels> {
 }
 
 /// The same, of a directory that need not be whole.
-pub(crate) fn all_on_file(mesh: &Path) -> Result<FloorLevels> {
+pub fn all_on_file(mesh: &Path) -> Result<FloorLevels> {
     let mut highest = FloorLevels::default();
     for dir in own_and_cells(mesh)? {
         highest.raise_to(&in_dir(&dir)?.unwrap_or_default());

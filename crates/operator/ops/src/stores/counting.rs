@@ -7,6 +7,7 @@ use super::hosts::{StoreHost, StoreHosts};
 use super::plan::StorePlan;
 use super::visit::StoreVisit;
 use crate::records::exported::check_is_whole;
+use crate::records::floor_records;
 use crate::records::register::{Register, RegisteredCopies};
 use crate::volumes::follow_all;
 use crate::{MeshDir, in_parallel, invalid, unavailable};
@@ -148,12 +149,18 @@ fn count_in(
     }
     volumes.sort_by_key(|it| it.0);
     let (hosts, mut counts) = (StoreHosts::of(mesh)?, Vec::new());
+    let floors = floor_records::all_on_file(&mesh.path)?;
     for of_a_group in volumes.chunk_by(|one, other| one.0 == other.0) {
         let group = plan.group(of_a_group[0].0)?;
         let open = |(zone, machine)| {
             let unlisted = || unavailable!("the config does not list it");
             let open = |host: &StoreHost| {
-                StoreVisit::open(&mesh.authority, host, timeout.min(STORE_TIMEOUT))
+                StoreVisit::open_if_believed(
+                    &mesh.authority,
+                    &floors,
+                    host,
+                    timeout.min(STORE_TIMEOUT),
+                )
             };
             (zone, machine, hosts.with_key(machine).ok_or_else(unlisted).and_then(open))
         };

@@ -9,6 +9,7 @@ use crate::{MeshDir, invalid};
 use anyhow::Result;
 use bytesize::ByteSize;
 use std::collections::BTreeMap;
+use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::group::{StoreFloors, StoreGroup};
 use tallyguard_protocol::ids::PublicKey;
 use tallyguard_protocol::manifest::STORE_PROGRAM;
@@ -202,7 +203,10 @@ impl<'a> GroupChooser<'a> {
 
 /// Those that the cell enforces, and so those below which no store of its volumes can run.
 pub(crate) fn store_floors(cell: &Cell) -> Result<StoreFloors> {
-    let floors = floor_records::owed_by(cell)?;
+    Ok(floors_of_stores(&floor_records::owed_by(cell)?))
+}
+
+pub(super) fn floors_of_stores(floors: &FloorLevels) -> StoreFloors {
     let security_version = floors.programs.get(STORE_PROGRAM).copied().unwrap_or(0);
-    Ok(StoreFloors { security_version, signer_serial: floors.signer })
+    StoreFloors { security_version, signer_serial: floors.signer }
 }

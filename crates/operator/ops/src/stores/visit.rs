@@ -1,6 +1,7 @@
 //! Asking a store what it holds. The store is attested, and the asker is not.
 
 use super::hosts::StoreHost;
+use super::signing::floors_of_stores;
 use crate::unavailable;
 use anyhow::Result;
 use std::fmt::Display;
@@ -9,8 +10,9 @@ use std::net::TcpStream;
 use std::time::{Duration, Instant};
 use tallyguard_copies::{CopyStatus, FromStore, StoreMessage, ToStore};
 use tallyguard_protocol::authority::Authority;
-use tallyguard_protocol::ids::VolumeId;
-use tallyguard_protocol::store_link::StoreLink;
+use tallyguard_protocol::floors::FloorLevels;
+use tallyguard_protocol::ids::{MachineTag, VolumeId};
+use tallyguard_protocol::store_link::{LinkPeer, StoreLink};
 
 pub struct StoreVisit {
     stream: TcpStream,
@@ -32,6 +34,27 @@ impl StoreVisit {
         let mut visit = Self { stream, link: StoreLink::visit(authority, host.key), timeout };
         visit.survey(Some(VolumeId([u8::MAX; 16])))?;
         Ok(visit)
+    }
+
+    /// The same, unless `floors` shut the store out. A cell then tells it no head, so it can serve no new owner.
+    pub fn open_if_believed(
+        authority: &Authority,
+        floors: &FloorLevels,
+        host: &StoreHost,
+        timeout: Duration,
+    ) -> Result<Self> {
+        if floors.revoked.contains(&MachineTag::new(host.key)) {
+            return Err(failed("its machine is revoked"));
+        }
+        let visit = Self::open(authority, host, timeout)?;
+        match visit.link.peer() {
+            Some(LinkPeer::Store(store)) if store.meets.reach(floors_of_stores(floors)) => {
+                Ok(visit)
+            }
+            _ => Err(failed(
+                "its security version or its signing key is retired; sign the store anew",
+            )),
+        }
     }
 
     /// It goes with the next [`Self::receive`].

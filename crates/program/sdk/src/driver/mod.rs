@@ -33,7 +33,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::{Instant, SystemTime};
 use tallyguard_enclave::{DefaultPlatform, Platform};
 use tallyguard_protocol::cell::CellRef;
-use tallyguard_protocol::envelope::{Envelope, Kind};
+use tallyguard_protocol::envelope::{DISK_STALLS, Envelope, Kind};
 use tallyguard_protocol::handshake::{HandshakeError, Initiator};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::keys::Secret;
@@ -385,6 +385,14 @@ impl DriverState {
                     Some(DriverEffect::Send { kind, route, tag, body: Vec::new() })
                 }
                 Output::Disk(lane, op) => Some(DriverEffect::Disk(lane, op)),
+            });
+        }
+        if self.instance.take_stall_report() {
+            effects.push(DriverEffect::Send {
+                kind: Kind::Probe,
+                route: DISK_STALLS,
+                tag: 0,
+                body: Vec::new(),
             });
         }
         if let Some(route) = self.recovery.as_mut().and_then(RecoveryWatch::take_query) {

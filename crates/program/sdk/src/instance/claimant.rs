@@ -337,6 +337,7 @@ impl Claimant {
         Err(Error::Unavailable(match () {
             _ if self.has_copies && self.storage_ticks > self.idle_ticks / 2 => Stall::TooFewStores,
             _ if is_contested => Stall::Contested,
+            _ if self.storage_ticks > self.idle_ticks / 2 => Stall::DiskStalled,
             _ => stall,
         }))
     }

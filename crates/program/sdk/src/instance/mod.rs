@@ -25,6 +25,7 @@ mod calls;
 mod checkpoint;
 mod cursor;
 mod deletion;
+mod disk_stall;
 mod group;
 mod healing;
 mod layered;
@@ -166,6 +167,7 @@ pub struct Instance {
     /// How many keys and bytes the boot found.
     found: (usize, usize),
     told: ToldNews,
+    disk_waits: disk_stall::DiskWaits,
 }
 
 impl Instance {
@@ -187,15 +189,31 @@ impl Instance {
     fn start(launch: &Launch, options: Options, storage: Storage) -> Self {
         let may_renew = !matches!(storage, Storage::None);
         let bare = BareInstance::new(launch, options.timeout, may_renew);
-        let mut instance =
-            Self { bare, until_the_end: None, storage, found: (0, 0), told: ToldNews::default() };
+        let disk_waits = disk_stall::DiskWaits::new(launch.group.is_some(), options.timeout);
+        let mut instance = Self {
+            bare,
+            until_the_end: None,
+            storage,
+            found: (0, 0),
+            told: ToldNews::default(),
+            disk_waits,
+        };
         instance.drive();
         instance
     }
 
     /// The next thing for the driver to do, if there is one.
     pub fn next_output(&mut self) -> Option<Output> {
-        self.bare.outputs.pop_front()
+        let output = self.bare.outputs.pop_front();
+        if let Some(Output::Disk(lane, _)) = output {
+            self.disk_waits.begin(lane);
+        }
+        output
+    }
+
+    /// Whether to tell the host's agent that one more second has gone on waiting for the volume's only disk.
+    pub fn take_stall_report(&mut self) -> bool {
+        self.disk_waits.take_report()
     }
 
     /// The next thing to tell the disk, before the outputs are carried out. A driver need never ask.
@@ -328,6 +346,7 @@ impl Instance {
 
     /// A failed operation ends the instance: after a failed sync, nobody knows what the disk holds.
     pub fn disk_done(&mut self, lane: Lane, result: DiskResult) {
+        self.disk_waits.end(lane);
         match (&mut self.storage, self.bare.claimant()) {
             (Storage::Booting(boot), Some(claimant)) => {
                 let next = result.map_err(Error::disk).and_then(|it| boot.disk_done(it, claimant));
@@ -355,6 +374,7 @@ impl Instance {
 
     /// Lets one [`crate::TICK`] pass, for resends and timeouts.
     pub fn tick(&mut self) {
+        self.disk_waits.tick();
         if let Storage::Owning(owner) = &mut self.storage {
             owner.healing.iter_mut().for_each(|healing| healing.tick(&mut self.bare));
             owner.log.layers.iter_mut().for_each(|layers| layers.tick(&self.bare.ownership));
@@ -395,7 +415,9 @@ impl Instance {
 
     /// How a call ended, once it has: with the counter of the state that it made or saw.
     pub fn outcome(&self, ticket: &Ticket) -> Option<Result<u64, Error>> {
-        self.bare.outcome(ticket)
+        let explain =
+            |error| if self.bare.mesh_is_silent() { error } else { self.disk_waits.explain(error) };
+        Some(self.bare.outcome(ticket)?.map_err(explain))
     }
 
     /// Whether the boot has ended, or waits for a program to check its own files.

@@ -193,7 +193,24 @@ fn a_boot_times_out_on_a_stalled_disk_but_not_on_a_slow_one() {
     let stalled = rig.launch(0, Purpose::Serve);
     while rig.step_where(|event| !event.is_disk()) {}
     (0..3).for_each(|_| rig.instance(stalled).tick());
-    assert_eq!(rig.instance(stalled).booted(), Some(Err(Error::Unavailable(Stall::Timeout))));
+    assert_eq!(rig.instance(stalled).booted(), Some(Err(Error::Unavailable(Stall::DiskStalled))));
+}
+
+#[test]
+fn a_write_that_waits_for_a_stalled_disk_says_so_and_has_each_second_reported() {
+    let mut rig = Rig::new(0);
+    rig.options.timeout = 25 * TICK;
+    let program = rig.boot(0).unwrap();
+    let (ticket, mut reports) = (rig.start_put(program, "key", "value"), 0);
+    while rig.instance(program).outcome(&ticket).is_none() {
+        while rig.step_where(|event| !event.is_disk()) {}
+        rig.instance(program).tick();
+        reports += u32::from(rig.instance(program).take_stall_report());
+    }
+    let stalled = Error::InDoubt(Error::Unavailable(Stall::DiskStalled).into());
+    assert_eq!((rig.instance(program).outcome(&ticket), reports), (Some(Err(stalled)), 2));
+    rig.settle();
+    assert_eq!(rig.content(program).unwrap(), content(&[("key", "value")]));
 }
 
 #[test]
