@@ -354,7 +354,7 @@ groups:
           description: >-
             The volumes' signed space is more than the store's capacity, or a program has passed its own. Compare the
             store's reserved bytes with its capacity, and raise the host's `capacity` if its disk allows.
-          runbook: docs/operate/copies.md#set-up-the-stores
+          runbook: docs/operate/operations.md#set-up-the-stores
 
   - name: tallyguard-attacks
     rules:

@@ -52,11 +52,57 @@ rehearsed_systemctl() { # MACHINE VERB (UNIT... | VARIABLE)
     case $verb in
         set-environment) echo "${3#TALLYGUARD_START=}" > "$machine/start" && return ;;
         unset-environment) rm "$machine/start" && return ;;
+        is-active) kill -0 "$(cat "$machine/${3#tallyguard-}.pid")" 2> /dev/null; return ;;
+        enable | disable) rehearsed_enable "$@"; return ;;
+        reboot) rehearsed_reboot "$machine"; return ;;
     esac
     for unit in "${@:3}"; do
         unit=${unit#tallyguard-}
-        if [[ $verb != start && -e $machine/${unit%@*}.pid ]]; then stop "$machine" "${unit%@*}"; fi
+        local service=${unit/#gateway@*/gateway}
+        if [[ $verb != start && -e $machine/$service.pid ]]; then stop "$machine" "$service"; fi
         if [[ $verb != stop ]]; then rehearsed_start "$machine" "$unit" || return; fi
+    done
+}
+
+rehearsed_enable() { # MACHINE (enable | disable) [--now] UNIT...
+    local unit
+    mkdir -p "$1/enabled"
+    for unit in "${@:3}"; do
+        case $unit:$2 in
+            --now:*) ;;
+            *:enable) touch "$1/enabled/$unit" ;;
+            *:disable) rm -f "$1/enabled/$unit" ;;
+        esac
+    done
+    case $3:$2 in
+        --now:enable) rehearsed_systemctl "$1" start "${@:4}" ;;
+        --now:disable) rehearsed_systemctl "$1" stop "${@:4}" ;;
+    esac
+}
+
+rehearsed_reboot() { # MACHINE
+    local unit units=() backwards=()
+    for unit in "$1"/enabled/tallyguard-{platform,store,standby@*}; do
+        if [[ -e $unit ]]; then units+=("${unit##*/}") backwards=("${unit##*/}" "${backwards[@]}"); fi
+    done
+    rehearsed_systemctl "$1" stop "${backwards[@]}" && rehearsed_systemctl "$1" start "${units[@]}"
+}
+
+# As its unit does, it starts the program again unless that has ended well or been refused.
+# The sample reads requests from the pipe MACHINE/VOLUME.in, and answers in MACHINE/VOLUME.out.
+rehearsed_standby() { # MACHINE VOLUME
+    local run='' code
+    trap 'kill $run 2> /dev/null; wait; exit' TERM
+    set +e
+    [[ -p $1/$2.in ]] || mkfifo "$1/$2.in"
+    while true; do
+        tallyguard run "$1/program" --machine "$1" --mesh "$1/mesh" --standby \
+            --manifest "$1/mesh/manifests/$2.manifest" <> "$1/$2.in" >> "$1/$2.out" &
+        run=$!
+        wait $run
+        code=$?
+        if [[ $code == [025] ]]; then return; fi
+        sleep 1
     done
 }
 
@@ -75,8 +121,8 @@ rehearsed_start() { # MACHINE UNIT
                 --manifest "$1/mesh/manifests/${2#*@}.manifest" < /dev/null
             ;;
         standby@*)
-            tallyguard run "$1/program" --machine "$1" --mesh "$1/mesh" --standby \
-                --manifest "$1/mesh/manifests/${2#*@}.manifest" < /dev/null
+            rehearsed_standby "$1" "${2#*@}" >> "$1/$2.log" 2>&1 &
+            echo $! > "$1/$2.pid"
             ;;
         *) start "$1" "$2" ;;
     esac

@@ -104,6 +104,10 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z84](Z84-late-disks-hid-a-confirmed-successors-logs.md) | Late disks hid a confirmed successor's logs, and nothing said so. | fixed | `a_confirmed_successor_whose_logs_late_disks_have_hidden_leaves_a_way_on` |
 | [Z85](Z85-recover-outran-a-mount.md) | `recover` outran a mount that came just before it. | fixed | `so_does_one_that_is_mounted_just_before_the_command` |
 | [Z13](Z13-run-failed-in-a-container.md) | `run` failed in a container. | fixed | `a_program_in_a_container_keeps_its_volume_through_the_platforms_socket` |
+| [Z12](Z12-a-moved-standby-waited-in-silence.md) | A moved standby waited in silence. | fixed |  |
+| [Z17](Z17-a-new-machine-in-an-old-seat-joined-in-silence.md) | A new machine in an old seat stayed `joining`. | fixed | `a_new_machine_in_an_old_seat_is_told_why_it_cannot_join` |
+| [Z18](Z18-a-late-founder-never-joined.md) | A late founder never joined. | fixed | `a_founder_that_starts_after_the_proposal_joins_once_it_has_the_charter` |
+| [Z19](Z19-revocations-slowed-every-command.md) | Revocations slowed every command. | fixed | `a_floor_that_is_named_after_its_content_is_read_once_but_looked_for_each_time` |
 | [Z20](Z20-devs-hint-raised-an-alarm.md) | The command that `dev` suggested raised an alarm after the README's. | fixed | `the_command_that_dev_suggests_works_after_the_readmes` |
 | [Z100](Z100-an-interrupted-attack-went-on.md) | An interrupted `attack` went on while its files were removed, and exited 1. | fixed | `it_stops_before_its_files_go_however_often_it_is_signalled` |
 | [Z101](Z101-a-test-assumed-which-seat-starts-a-successor.md) | A test assumed which seat starts a successor. | fixed, in the test | `seats_that_claim_a_majority_and_give_no_proof_get_only_the_timeout` |

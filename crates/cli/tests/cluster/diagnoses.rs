@@ -1,7 +1,7 @@
 //! What `config check`, `status` and the errors say of a machine that is set up wrongly.
 
 use crate::node::metric;
-use crate::support::rehearsal::Rehearsal;
+use crate::support::rehearsal::{Rehearsal, set_up_sections};
 use crate::support::{Dev, Local, eventually, run};
 use serde_json::{Value, json};
 use std::fs;
@@ -188,4 +188,38 @@ fn stopping_a_service_that_has_exited_kills_nothing_else() {
         kill() { echo \"signalled $*\"; }; stop node-1 node; unset -f kill",
     );
     assert_eq!(signalled, "");
+}
+
+#[test]
+fn a_new_machine_in_an_old_seat_is_told_why_it_cannot_join() {
+    let (mut operator, _) = Rehearsal::set_up();
+    operator.shell(
+        r#"tallyguard order permit 3; stop node-3 node; stop node-3 keeper
+        enrol node-new; sed -i 's/"node-3"/"node-new"/' mesh/tallyguard.toml; publish
+        cp node.manifest node-new; start node-new platform
+        TALLYGUARD_MACHINE=node-new TALLYGUARD_MESH=node-new/mesh tallyguard node &> node-new/node.log &"#,
+    );
+    eventually("status names the machine", || {
+        operator
+            .shell("tallyguard status || true")
+            .contains("another machine in this seat")
+            .then_some(())
+    });
+}
+
+#[test]
+fn a_founder_that_starts_after_the_proposal_joins_once_it_has_the_charter() {
+    let mut operator = Rehearsal::with_binary(crate::support::BINARY.as_ref());
+    for block in set_up_sections().into_iter().take(3).flat_map(|(_, blocks)| blocks) {
+        let block = block.replace("tallyguard config check", "enrol node-4; list_seat 4 east");
+        operator.shell(&block.replace(
+            "tallyguard cell install\n",
+            "cp node.manifest node-4; start node-4 platform; start node-4 keeper
+            start node-4 node --start found; tallyguard cell install\n",
+        ));
+    }
+    eventually("the late node has joined", || {
+        let state = operator.status()["nodes"][3]["state"].take();
+        (state == "spare" || state == "voter").then_some(())
+    });
 }

@@ -2,7 +2,7 @@
 
 use crate::runbooks::{BALANCE, BOOT, assert_says, under_load};
 use crate::support::BINARY;
-use crate::support::rehearsal::{Rehearsal, assert_rehearsed, blocks, sections};
+use crate::support::rehearsal::{Rehearsal, assert_rehearsed, blocks, set_up_sections};
 use std::io::Write;
 use std::path::Path;
 use std::process::Command;
@@ -210,7 +210,7 @@ fn rehearse_with_outside_roots(heading: &str) -> Rehearsal {
     let mut operator = Rehearsal::with_binary(Path::new(BINARY));
     operator.turn_to(PAGE, heading).rest();
     operator.turn_to(PAGE, "Sign with the outside roots").rest();
-    for (heading, _) in sections("operations.md").iter().skip(1) {
+    for (heading, _) in set_up_sections().iter().skip(1) {
         operator.turn_to("operations.md", heading).rest();
     }
     let written = operator.load().stop_unharmed();

@@ -17,6 +17,7 @@ fn command(mesh: &Mesh, disk: &str) -> Command {
 fn standby(mesh: &Mesh, disk: &str) -> Process {
     let mut standby = Process::spawn(&mut command(mesh, disk));
     standby.await_error_line("standby: ready");
+    standby.await_error_line("volume promote");
     standby
 }
 

@@ -186,9 +186,9 @@ fn is_or_follows(charter: &Charter, id: CellId) -> bool {
     charter.id() == id || charter.predecessors().contains(&id)
 }
 
-/// Whether a node that has not joined waits for an identity that `charter` has since replaced.
+/// Whether a node that has not joined waits for a first charter, or for an identity that `charter` has replaced.
 fn is_left_behind(process: &NodeProcess, charter: &Charter) -> bool {
-    let is_new = process.launched.current.is_some_and(|id| charter.predecessors().contains(&id));
+    let is_new = process.launched.current.is_none_or(|id| charter.predecessors().contains(&id));
     // A recovery node that has been given any charter, or is named in this one, may be needed.
     let is_idle = |node: NodeStatus| {
         node.cell == process.launched.joins
@@ -240,7 +240,9 @@ impl Watch {
                 };
                 let charter = cell.charter()?;
                 if !joined && self.policy.restart && is_left_behind(process, &charter) {
-                    tracing::info!("the cell was recovered without this node, so it starts again");
+                    tracing::info!(
+                        "the cell was founded or recovered without this node, so it starts again"
+                    );
                     process.enclave.kill()?;
                 }
                 match identity.is_none_or(|id| is_or_follows(&charter, id)) {

@@ -1,14 +1,16 @@
-//! The manual's page on copies, as a reader would paste it.
+//! The manual's pages on copies, as a reader would paste them.
 
 use crate::runbooks::assert_says;
-use crate::support::rehearsal::{Rehearsal, assert_rehearsed};
-use crate::support::{Load, tallyguard};
+use crate::support::rehearsal::{Rehearsal, assert_rehearsed, blocks, sections, set_up_sections};
+use crate::support::{Load, Program, eventually, tallyguard};
+use std::process::Command;
 
 const PAGE: &str = "copies.md";
 
 #[test]
 fn every_heading_with_commands_is_rehearsed_here() {
     assert_rehearsed(PAGE, include_str!("manual.rs"));
+    assert_eq!(sections("operations.md").len(), set_up_sections().len() + 2);
 }
 
 #[test]
@@ -30,49 +32,106 @@ fn the_trial_reads_on_one_host_what_another_wrote() {
     assert_says(&printed, &[r#""value":"1""#, "copies in"]);
 }
 
-#[test]
-fn a_volume_keeps_its_writes_through_every_runbook() {
+/// Six hosts, with the ledger's standbys on its homes. The volume `busy` is left for a load.
+fn set_up_with_stores() -> Rehearsal {
     let (mut operator, _) = Rehearsal::set_up();
     operator.shell("export TALLYGUARD_TIMEOUT=60");
-    let printed = operator.turn_to(PAGE, "Set up the stores").rest();
-    assert_says(&printed, &["host-23 host-22", "3 of 3 stores are up"]);
+    let printed = operator.turn_to("operations.md", "Set up the stores").rest();
+    assert_says(&printed, &["host-23 host-26", "6 of 6 stores are up"]);
+    let printed = operator.turn_to("operations.md", "Give a volume three copies").rest();
+    assert_says(&printed, &[r#""value":"250""#, "its program runs here"]);
+    operator.shell("sign_ledger --volume busy --copies 3 --space 1GiB");
+    operator
+}
+
+fn busy_on(operator: &Rehearsal, host: &str) -> Command {
+    let mut kv = tallyguard();
+    kv.current_dir(operator.path("")).args(["run", "kv", "--timeout=60", "--machine", host]);
+    kv.args([&format!("--mesh={host}/mesh"), "--manifest=manifests/busy.manifest"]);
+    kv
+}
+
+/// Asks whichever of the ledger's units serves.
+fn assert_a_unit_serves_the_ledger(operator: &mut Rehearsal) {
+    operator.shell("for host in $(homes ledger); do : > $host/ledger.out; done");
+    eventually("a unit has answered", || {
+        let answers = operator.shell(
+            r#"for host in $(homes ledger); do
+              echo '{"op": "get", "key": "balance"}' 1<> $host/ledger.in; cat $host/ledger.out
+            done"#,
+        );
+        answers.contains(r#""value":"250""#).then_some(())
+    });
+}
+
+#[test]
+fn no_write_fails_while_every_host_is_rebooted_and_a_disk_is_replaced() {
+    let mut operator = set_up_with_stores();
     let printed = operator.shell(
         "check() { $1 config check --mesh host-21/mesh --machine host-21 2>&1; }
         check tallyguard; { cat host-21/tallyguard; echo 2; } > other; chmod +x other; check ./other || true",
     );
-    assert_says(&printed, &["3 hosts have stores", "run as a store"]);
-    let printed = operator.turn_to(PAGE, "Sign and launch a program").rest();
-    assert_says(&printed, &[r#""value":"250""#]);
-    operator.turn_to(PAGE, "Keep a program running").rest();
-
-    let mut kv = tallyguard();
-    kv.current_dir(operator.path("")).args(["run", "kv", "--timeout=60", "--machine=host-22"]);
-    kv.args(["--mesh=host-22/mesh", "--manifest=manifests/ledger.manifest"]);
-    let load = Load::start([kv]);
+    assert_says(&printed, &["6 hosts have stores", "run as a store"]);
     let printed = operator.turn_to(PAGE, "Count the copies").rest();
     assert_says(&printed, &["its program runs here", "of 1 volumes have fewer than 3"]);
-    let printed = operator.turn_to(PAGE, "Restart a host").rest();
-    assert_eq!(printed.matches("it is safe").count(), 3, "{printed}");
-    operator.turn_to(PAGE, "Replace a disk").rest();
+
+    // The load has no standby, so it runs on a host whose turn it is not.
+    let reboot = blocks(PAGE, "Restart a host").remove(0).unwrap();
+    for (rebooted, spared, count) in [("{21..25}", "host-26", 5), ("26", "host-22", 1)] {
+        let load = Load::start([busy_on(&operator, spared)]);
+        load.progress(10);
+        let printed = operator.shell(&reboot.replace("{21..26}", rebooted));
+        assert_eq!(printed.matches("it is safe").count(), count, "{printed}");
+        if count == 1 {
+            operator.turn_to(PAGE, "Replace a disk").rest();
+        }
+        load.progress(10);
+        load.stop_unharmed()[0].survives_in(Program::start(&mut busy_on(&operator, "host-23")));
+    }
+    assert_a_unit_serves_the_ledger(&mut operator);
+}
+
+#[test]
+fn a_spare_stands_in_for_a_busy_volume_and_carries_its_writes() {
+    let mut operator = set_up_with_stores();
+    let load = Load::start([busy_on(&operator, "host-23")]);
+    load.progress(10);
+    let outage = blocks(PAGE, "If a host stays down");
+    let printed = operator.shell(&outage[0].replace("ledger", "busy"));
+    assert_says(&printed, &["has 3 copies in 3 zones", "it is down"]);
+    // With a second home down, only the spare's receipts make two zones.
+    operator.shell("ssh $(homes busy | sed -n 2p) systemctl stop tallyguard-store");
+    load.progress(50);
+    operator.shell(&outage[1]);
+    load.stop_unharmed()[0].survives_in(Program::start(&mut busy_on(&operator, "host-22")));
+}
+
+#[test]
+fn a_host_is_drained_and_a_volume_is_given_copies() {
+    let mut operator = set_up_with_stores();
+    let load = Load::start([busy_on(&operator, "host-22")]);
+    load.progress(10);
+    operator.shell("cp manifests/busy.manifest manifests/old.manifest");
+    let printed = operator.turn_to(PAGE, "Replace or drain a host").next_block();
+    assert_says(&printed, &["group 2 replaces group 1"]);
     load.progress(10);
     let acked = load.stop_unharmed()[0].acked;
-
-    operator.shell("cp manifests/ledger.manifest manifests/old.manifest");
-    let printed = operator.turn_to(PAGE, "Replace or drain a host").rest();
-    assert_says(&printed, &["group 2 replaces group 1", "signed 1 manifest"]);
+    assert_says(&operator.rest(), &["signed 2 manifests"]);
+    assert_a_unit_serves_the_ledger(&mut operator);
     assert_says(&operator.shell("on host-22 old || true"), &["names another"]);
-    // Of the stores that are left, only one was in the first group.
+    // One of the two zones that are left is that of the new host.
     let printed = operator.shell(
-        r#"ssh host-22 systemctl stop tallyguard-store
-        echo '{"op": "get", "key": "writes"}' | on host-24 ledger
-        ssh host-22 systemctl start tallyguard-store"#,
+        r#"for host in $(homes busy); do ssh $host systemctl stop tallyguard-standby@busy; done
+        for host in host-2{2,5}; do ssh $host systemctl stop tallyguard-store; done
+        echo '{"op": "get", "key": "writes"}' | on host-27 busy
+        for host in host-2{2,5}; do ssh $host systemctl start tallyguard-store; done"#,
     );
     assert_says(&printed, &[&format!(r#""value":"{acked}""#)]);
 
     operator.shell("cp manifests/account-1.manifest manifests/old.manifest");
     operator.turn_to(PAGE, "Give an existing volume copies").rest();
     let printed = operator.shell(
-        r#"ssh host-22 systemctl stop tallyguard-store
+        r#"ssh $home systemctl stop tallyguard-store
         echo '{"op": "get", "key": "balance"}' | on host-23 account-1
         mv host-1/{account-1,old}; kv host-1 old || true"#,
     );

@@ -2,7 +2,7 @@
 
 use super::cut_off::{STEPS, Step};
 use super::{assert_kept, load, three_nodes};
-use crate::support::rehearsal::{Rehearsal, sections};
+use crate::support::rehearsal::{Rehearsal, set_up_sections};
 use crate::support::{BINARY, Local, Outcome, run, tallyguard};
 use std::fs;
 use std::path::PathBuf;
@@ -106,7 +106,7 @@ fn no_signature_leaves_before_the_record_is_written() {
 #[test]
 fn a_threshold_below_a_majority_is_enough_only_with_a_waiver() {
     let mut operator = Rehearsal::with_binary(crate::support::BINARY.as_ref());
-    for block in sections("operations.md").into_iter().flat_map(|(_, blocks)| blocks) {
+    for block in set_up_sections().into_iter().flat_map(|(_, blocks)| blocks) {
         operator.shell(&block.replace("--threshold 2", "--threshold 1"));
     }
     operator.shell("roots_sign() { tallyguard root sign $1 --key offline/root-1.key --yes; }");

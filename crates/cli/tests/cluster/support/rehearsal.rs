@@ -36,6 +36,11 @@ pub fn sections(page: &str) -> Vec<(String, VecDeque<String>)> {
     page.split("\n## ").map(section).filter(|(_, blocks)| !blocks.is_empty()).collect()
 }
 
+/// Those of the set-up page before its stores, which only the tests of copies need.
+pub fn set_up_sections() -> Vec<(String, VecDeque<String>)> {
+    sections("operations.md").into_iter().take_while(|it| it.0 != "Set up the stores").collect()
+}
+
 /// The blocks under one heading.
 #[track_caller]
 pub fn blocks(page: &str, heading: &str) -> VecDeque<String> {
@@ -89,7 +94,7 @@ pub struct Rehearsal {
 }
 
 impl Rehearsal {
-    /// Runs the whole set-up page, and returns what its last block printed too.
+    /// Runs the set-up page as far as its stores, and returns what its last block printed too.
     pub fn set_up_six_seats() -> (Self, String) {
         Self::set_up_with(&[])
     }
@@ -102,8 +107,7 @@ impl Rehearsal {
     fn set_up_with(edits: &'static [(&str, &str)]) -> (Self, String) {
         let (mut rehearsal, mut printed) = (Self::with_binary(Path::new(BINARY)), String::new());
         rehearsal.edits = edits;
-        rehearsal.blocks =
-            sections("operations.md").into_iter().flat_map(|(_, blocks)| blocks).collect();
+        rehearsal.blocks = set_up_sections().into_iter().flat_map(|(_, blocks)| blocks).collect();
         while !rehearsal.blocks.is_empty() {
             printed = rehearsal.next_block();
         }

@@ -15,8 +15,10 @@ use crate::records::exported::check_is_whole;
 use crate::records::floor_notes;
 pub use crate::records::floor_notes::Scope;
 use anyhow::Result;
+use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use tallyguard_daemon::logging::say;
 use tallyguard_protocol::admin::Review;
 use tallyguard_protocol::floors::FloorLevels;
@@ -205,12 +207,22 @@ pub(crate) fn file_in(
 
 /// A file that is not what its name says has lost a floor, so it is never passed over.
 fn load(path: &Path) -> Result<FloorLevels> {
+    // A command asks for the floors many times, and a name with a digest has only one true content.
+    static CHECKED: Mutex<BTreeMap<PathBuf, FloorLevels>> = Mutex::new(BTreeMap::new());
+    let checked = || CHECKED.lock().expect("no holder panics");
+    if let Some(floor) = checked().get(path) {
+        return Ok(floor.clone());
+    }
+    let stem = path.file_stem().unwrap_or_default().to_string_lossy();
     let floor = FloorLevels::load(path)?;
-    if floor.belie(&path.file_stem().unwrap_or_default().to_string_lossy()) {
+    if floor.belie(&stem) {
         return Err(invalid!(
             "{path:?} has been altered, and no longer holds the floor or revocation that it is \
              named after; put the true file back, or delete it and give that order again"
         ));
+    }
+    if stem.ends_with(&floor.digest()) {
+        checked().insert(path.into(), floor.clone());
     }
     Ok(floor)
 }
@@ -328,4 +340,22 @@ pub(crate) fn lock_dir_of(floor: &Path) -> Result<FileLock> {
     let dir = floor.parent().expect("a floor's file is in a directory");
     create_dir(dir)?;
     FileLock::wait_for(dir)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_floor_that_is_named_after_its_content_is_read_once_but_looked_for_each_time() {
+        let (dir, floors) =
+            (tempfile::tempdir().unwrap(), FloorLevels { node: 3, ..FloorLevels::default() });
+        write_in(dir.path(), &floors).unwrap();
+        assert_eq!(for_later_cells(dir.path()).unwrap(), floors);
+        let (_, path) = file_in(dir.path(), &Action::NodeFloor(3), Scope::OneCell).unwrap();
+        std::fs::write(&path, "unreadable").unwrap();
+        assert_eq!(for_later_cells(dir.path()).unwrap(), floors);
+        std::fs::remove_file(path).unwrap();
+        assert_eq!(for_later_cells(dir.path()).unwrap(), FloorLevels::default());
+    }
 }

@@ -159,7 +159,11 @@ fn watch(dir: &Dir, standby: &StandbyControl, to_remove: &Sender<Vec<String>>) {
                     standby.promote(*promoted.insert(epoch));
                 } else if told.replace((epoch, is_given.is_ok())) != told {
                     tell_host(match is_given {
-                        Ok(_) => format!("standby: ready to take over from epoch {epoch}"),
+                        Ok(_) => format!(
+                            "standby: ready to take over from epoch {epoch}\n\
+                             standby: it waits for that owner to end in this directory; if the owner is \
+                             gone or hangs, run `tallyguard volume promote`"
+                        ),
                         Err(why) => format!("standby: cannot read the owner's promotion: {why}"),
                     });
                 }

@@ -4,11 +4,13 @@ use super::node_views::NodeViews;
 use super::unproved::{Probe, SeatReport};
 use crate::cell::Cell;
 use crate::files::config::{Address, Name, SeatConfig};
+use crate::files::document::Document;
+use crate::records::mesh_dir::MACHINES;
 use serde::Serialize;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use tallyguard_protocol::disk::DiskFault;
-use tallyguard_protocol::ids::{CellId, MachineTag, MemberId, SeatId};
+use tallyguard_protocol::ids::{CellId, MachineTag, MemberId, PublicKey, SeatId};
 use tallyguard_protocol::status::{
     Condition, NodeStatus, ParkingStatus, RestartObstacle, SeatState, SeatView,
 };
@@ -54,6 +56,10 @@ pub(super) fn report(
     let is_revoked = |seen: &SeatView| {
         view.is_some_and(|view| view.revoked_machines.contains(&MachineTag::new(seen.seat.machine)))
     };
+    let has_another_machine = |seen: &SeatView| {
+        let path = cell.mesh_path().join(MACHINES).join(format!("{}.pub", seat.machine));
+        PublicKey::load(&path).is_ok_and(|key| key != seen.seat.machine)
+    };
     let (state, note) = match (answer, seen) {
         (_, Some(seen)) if is_revoked(seen) => (SeatState::Down, Some("is on a revoked machine")),
         (None, Some(seen)) if seen.state != SeatState::Down => {
@@ -75,7 +81,11 @@ pub(super) fn report(
         (Some(node), _) if node.view.is_none() && node.disk.is_some() => (SeatState::Down, None),
         (Some(_), None) if view.is_some() => (SeatState::Down, Some("is not a seat of the cell")),
         (Some(node), None) => (node.state, Some(SeatReport::of(probe).words())),
-        (Some(node), Some(seen)) if seen.member != Some(node.member) => (SeatState::Joining, None),
+        (Some(node), Some(seen)) if seen.member != Some(node.member) => {
+            let why = "cannot join, since the cell has another machine in this seat; give the new \
+                       machine a new seat, and remove this one";
+            (SeatState::Joining, has_another_machine(seen).then_some(why))
+        }
         (Some(_), Some(seen)) if seen.state == SeatState::Joining && is_below_floor(seen) => {
             (SeatState::Joining, Some("is below the node floor"))
         }
