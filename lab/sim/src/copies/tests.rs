@@ -1,7 +1,7 @@
 //! Seeds, planted bugs, and takeovers whose times are simulated.
 
-mod renewals;
 mod groups;
+mod renewals;
 
 use super::faults::{GroupFault, HostileZone, StoreLie};
 use super::story::{PATIENCE, run, run_with};

@@ -75,7 +75,8 @@ impl ServingStore {
                 && let Some(Record { digest, .. }) = renewal.begin_search()
             {
                 self.rivals = Some(RivalSearch::default());
-                bare.outputs.push_back(Output::Disk(Lane::Main, DiskOp::List { head: digest }));
+                let listing = DiskOp::List { head: digest, is_recovered: true };
+                bare.outputs.push_back(Output::Disk(Lane::Main, listing));
             }
             return false;
         }

@@ -96,6 +96,29 @@ fn no_stores_hide_lost_writes_while_the_two_that_took_them_are_away() {
 }
 
 #[test]
+fn nor_does_a_sleeping_owner_carry_on_while_the_two_that_took_its_successors_writes_are_away() {
+    holds_on_six(&[Bug::RecoveredHeadNeedsOnlyReceipts], "claimed again", |world| {
+        let [first, second, third] = world.homes();
+        let sleeper = world.write_alone(third)?;
+        let (old, disk) = (world.mesh.record, world.stores.shelf(first).snapshot());
+        world.pause(sleeper, world.now + ms(5000));
+        let pair = [(first + 3) % 6, second];
+        for host in 0..6 {
+            world.stop_store(host, world.now + ms(if pair.contains(&host) { 0 } else { 3000 }));
+            world.stores.shelf(host).restore(&disk);
+        }
+        world.expects_an_alarm = true;
+        let successor = world.boot(second)?;
+        (0..3).try_for_each(|_| world.write(successor))?;
+        world.kill(successor);
+        pair.into_iter().for_each(|host| world.stop_store(host, world.now + ms(20_000)));
+        world.recover(old);
+        world.run_for(ms(30_000))?;
+        world.owner().map_or(Ok(()), |_| Err("it has claimed again".into()))
+    });
+}
+
+#[test]
 fn after_a_recovery_a_volume_boots_without_any_one_zone_and_then_needs_only_two_stores_again() {
     holds_on_six(&[], "", |world| {
         let first = world.write_alone(0)?;
