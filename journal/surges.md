@@ -9,7 +9,7 @@ One request says all that a program's earlier ones did, yet each could have 16 u
 
 | Option | Result |
 |---|---|
-| The agent holds a program's newest request while its answers are late, and drops the others (493e8088) | Not timed. It broke the relay's contract that every envelope gets one answer, on which three of its tests and the benchmark's thin driver rest. An agent cannot know that one request covers another. |
+| The agent holds a program's newest request while its answers are late, and drops the others (2c5444de) | Not timed. It broke the relay's contract that every envelope gets one answer, on which three of its tests and the benchmark's thin driver rest. An agent cannot know that one request covers another. |
 | Always one request under way | An earlier trial raised a hot volume's median from 3.0 to 4.3 ms. |
 | One request under way while the last timed answer was late (chosen) | FIGURES |
 
