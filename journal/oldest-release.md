@@ -64,3 +64,10 @@ The tests play a mesh of 0.3 with 0.4's binaries, so the real ones were run once
 tools refused a permit, and a new node stayed out. On 0.4's nodes, three kinds of manifest were refused until 0.4's `cell install` had run, and
 program manifests were then signed. Both cells then went to level 5 under 0.4's benchmark, with 100 programs. All 67,609 recorded calls succeeded, and `tallyguard check`
 found no violation.
+
+## Release 0.6 becomes the oldest
+
+The choice of one voter for a seat under a supervisor of 0.5 went, with the supervisor's checks for nodes of 0.4 and 0.5, and the build of 0.5 in CI. The tests of a rolling upgrade now start from 0.6.
+
+Levels 4 and 5 stay, since a cell of 0.6 is at one of them while a seat has no node, or after it has recovered old logs. A few tests still run 0.4, because only it writes a record of left disks, a log with trailers,
+or several cells with no tags. The platform's client still tolerates the shorter answers of platforms before 0.5.

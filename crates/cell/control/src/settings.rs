@@ -66,19 +66,16 @@ fn any_loopback_port() -> SocketAddr {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listening {
     pub listening: Addresses,
-    /// Always true. Without it, a supervisor of release 0.4 would take the node for an older one.
+    /// These four are always true. A supervisor of release 0.6 withholds instructions without them.
     #[serde(default)]
     pub voids_old_logs: bool,
-    /// A node of release 0.4 would read no more instructions after [`Instruction::Learn`].
     #[serde(default)]
     pub learns_addresses: bool,
-    /// The same for [`Instruction::LinkToKeeper`].
     #[serde(default)]
     pub parks: bool,
-    /// The same for [`Instruction::NoKeeper`] or any later instruction, and a node of release 0.5.
     #[serde(default)]
     pub awaits_keeper: bool,
-    /// The same for [`Instruction::PathLeadsElsewhere`], and a node of release 0.6.
+    /// A node of release 0.6 would read no more instructions after [`Instruction::PathLeadsElsewhere`].
     #[serde(default)]
     pub heeds_path: bool,
 }
@@ -93,7 +90,7 @@ pub const fn level_mark(level: u8) -> [u8; 32] {
 /// A message on the node's standard input, which is a Unix socket.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Instruction {
-    /// What a supervisor of release 0.4 mostly sends for [`Self::ChangeDirectory`]. It means the same.
+    /// It means the same as [`Self::ChangeDirectory`], and keeps the numbers of the others.
     ChangeDirectoryOf0_4,
     /// What would now keep the host from launching the node again. It is only passed on.
     Report(Option<RestartObstacle>),
@@ -109,7 +106,7 @@ pub enum Instruction {
     /// Only a supervisor of release 0.6 sends it, once the seat has left logs in this directory. The
     /// next message carries a socket, which is dropped.
     LeftDirectory(String),
-    /// The host acts on [`WANTS_SECOND`], as one of release 0.5 does not.
+    /// A node of release 0.6 sends [`WANTS_SECOND`] only after this.
     LaunchesSecond,
     /// The data path no longer leads to the node's directory. The node acks nothing until it has
     /// followed the next [`Self::ChangeDirectory`], which may bring the same directory.

@@ -86,8 +86,6 @@ pub enum DiskEvent {
 /// What the threads that deal with the keeper tell the core. All that is said of one link comes
 /// before the next is offered.
 pub enum KeeperEvent {
-    /// The host would start a second launch for another member that the keeper holds.
-    HostLaunchesSecond,
     Offered,
     Linked(Arc<KeeperLink>),
     Heard(FromKeeper),

@@ -24,7 +24,7 @@ use tallyguard_daemon::logging;
 use tallyguard_node_core::Note;
 use tallyguard_protocol::parking::{Parked, ToKeeper};
 
-/// How long a stop waits for a baton that may be on its way. A keeper of release 0.5 takes none back.
+/// How long a stop waits for a baton that may be on its way.
 const BATON_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a stop waits for a sound log's thread, which may be stuck in a sync.
 const CHECK_TIMEOUT: Duration = Duration::from_millis(250);
@@ -97,7 +97,6 @@ impl Stopper {
         }
         self.free_ports();
         let last_act = self.park_or_end(&mut note);
-        // It goes last, since a keeper of release 0.5 reads nothing after it.
         if let (Some(link), Some(parked)) = (&note.keeper, note.unused_baton) {
             link.send(&ToKeeper::GiveBack(parked)).ok();
         }

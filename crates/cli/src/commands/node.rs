@@ -108,7 +108,7 @@ fn adopt_copy(data_dir: &Path, confirm: Confirm, output: OutputMode) -> anyhow::
     Ok(output.print(&json!({"data_dir": path.to_string_lossy(), "adopted": count}), text)?)
 }
 
-/// A founder exits on a full disk, and so does any node of release 0.5. None if a signal comes first.
+/// A founder exits on a full disk. None if a signal comes first.
 fn start_with_room(
     job: &NodeJob,
     purpose: &FirstLaunch,

@@ -114,8 +114,8 @@ fn run_warns_of_a_program_that_enters_its_enclave_and_opens_no_volume() {
 }
 
 #[test]
-fn a_program_of_release_0_4_that_opens_its_volume_gets_no_warning() {
-    let Some(release) = binary_of("0.4") else { return };
+fn a_program_of_release_0_6_that_opens_its_volume_gets_no_warning() {
+    let Some(release) = binary_of("0.6") else { return };
     let dev = Dev::start(&["--nodes", "3"]);
     let mut kv = dev.run_command(release.to_str().unwrap(), "v", &dev.scratch("v"));
     let ended = run(kv.args(["--timeout=60", "--", "enclave", "kv"])).ok();

@@ -74,11 +74,10 @@ pub struct NodeProcess {
     input: NodeInput,
     pub(crate) launched: Launched,
     _path_watch: PathWatch,
-    /// None for a node of release 0.4.
-    names: Option<Mutex<SeatNames>>,
+    names: Mutex<SeatNames>,
     pub(crate) keeper: KeeperSockets,
-    /// A copy of the link that the node was last given, to see it close. None for release 0.4.
-    keeper_link: Option<Mutex<Option<UnixStream>>>,
+    /// A copy of the link that the node was last given, to see it close.
+    keeper_link: Mutex<Option<UnixStream>>,
 }
 
 /// What a node was launched with, which the files may since have changed from.
@@ -152,7 +151,7 @@ impl NodeJob {
 
         let mut line = String::new();
         BufReader::new(stdout).read_line(&mut line)?;
-        let Listening { listening, learns_addresses, parks, awaits_keeper, heeds_path, .. } =
+        let Listening { listening, heeds_path, .. } =
             serde_json::from_str(&line).map_err(|_| match &self.log {
                 Some(log) => anyhow!("the node stopped before it opened its ports; see {log:?}"),
                 None => anyhow!("the node stopped before it opened its ports; its log is above"),
@@ -162,8 +161,6 @@ impl NodeJob {
             keeper.end(old).context(SILENT_KEEPER)?;
         }
         let launched = Launched { manifest, current, joins };
-        let names = learns_addresses.then(|| Mutex::new(names));
-        let keeper_link = parks.then(Mutex::default);
         let input = NodeInput::new(stdin.try_clone()?);
         let (path, given) = (self.data_dir.clone(), Some(opened));
         let process = NodeProcess {
@@ -173,16 +170,13 @@ impl NodeJob {
             _path_watch: PathFollower { path, given, node: input.clone(), heeds_path }.start()?,
             input,
             launched,
-            names,
+            names: Mutex::new(names),
             keeper,
-            keeper_link,
+            keeper_link: Mutex::default(),
         };
-        if awaits_keeper {
-            process.input.send(Instruction::LaunchesSecond)?;
-        }
+        process.input.send(Instruction::LaunchesSecond)?;
         let linked = process.link_to_keeper();
-        if awaits_keeper
-            && linked.is_err_and(|why| why.kind() == io::ErrorKind::ConnectionRefused)
+        if linked.is_err_and(|why| why.kind() == io::ErrorKind::ConnectionRefused)
             && !process.keeper.seat_has_one()
         {
             process.input.send(Instruction::NoKeeper).ok();
@@ -302,14 +296,12 @@ impl NodeProcess {
 
     /// A node that cannot be told has exited.
     fn tell_addresses(&self) {
-        let Some(names) = &self.names else { return };
-        let news = names.lock().expect("no holder of the lock panics").news();
+        let news = self.names.lock().expect("no holder of the lock panics").news();
         news.into_iter().try_for_each(|it| self.input.send(it)).ok();
     }
 
     fn link_to_keeper(&self) -> io::Result<()> {
-        let Some(link) = &self.keeper_link else { return Ok(()) };
-        let mut link = link.lock().expect("no holder of the lock panics");
+        let mut link = self.keeper_link.lock().expect("no holder of the lock panics");
         if link.as_ref().is_none_or(channel::has_hung_up) {
             let socket = link.insert(self.keeper.link()?);
             self.input.hand_over(Instruction::LinkToKeeper, &*socket)?;

@@ -49,8 +49,6 @@ pub struct Machine {
     pub keeper_withheld_until: Duration,
     /// Until this, its host shows a resuming launch an old disk.
     pub bad_disk_until: Duration,
-    /// As under a supervisor of release 0.5.
-    pub starts_no_second: bool,
 }
 
 pub struct Cell {

@@ -94,11 +94,6 @@ impl<T> Node<T> {
         self.parking.lacks_keeper = false;
     }
 
-    /// The host carries out [`Output::LaunchSecond`].
-    pub fn rely_on_second_launches(&mut self) {
-        self.parking.resumer.host_launches_second = true;
-    }
-
     /// Call too if the host finds no keeper.
     pub fn keeper_down(&mut self) {
         self.parking.lacks_keeper = true;

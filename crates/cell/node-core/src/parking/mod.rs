@@ -16,7 +16,6 @@ mod keeper;
 mod known_rules;
 mod outbox;
 mod resumer;
-mod seating;
 mod speakers;
 
 pub(crate) use adoption::Adoption;
@@ -57,7 +56,7 @@ pub enum Note {
     /// Seal the log's end, if there is a log.
     #[default]
     End,
-    /// A baton may be on its way to this launch. A keeper of release 0.5 cannot take it back.
+    /// A baton may be on its way to this launch.
     AwaitsBaton,
     /// Send this to that launch of a keeper, and to no other.
     Park { keeper: MemberId, baton: Box<Baton> },

@@ -9,9 +9,8 @@
 //! In a change of voters a seat may have two, and the cell may need both. A launch is never two
 //! members, so the one that runs has its host start a *second launch*, which resumes the other.
 
-use super::seating::{is_final, runs, seating};
 use crate::log::ResumableLog;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tallyguard_protocol::ids::{Hash, MemberId};
 use tallyguard_protocol::parking::{Baton, Parked, Presence, RollTally};
@@ -68,7 +67,6 @@ pub(crate) struct Resumer {
     phase: ResumerPhase,
     /// Each log that was not its baton's, and when to read it again.
     unreadable: Vec<(Parked, Duration)>,
-    pub host_launches_second: bool,
     ask_host_at: Duration,
 }
 
@@ -104,11 +102,7 @@ impl Resumer {
     }
 
     pub fn start_afresh(&mut self) {
-        *self = Self {
-            roll_number: self.roll_number + 1,
-            host_launches_second: self.host_launches_second,
-            ..Self::default()
-        };
+        *self = Self { roll_number: self.roll_number + 1, ..Self::default() };
     }
 
     fn ask_now(&mut self) {
@@ -209,8 +203,7 @@ impl Resumer {
             tally.filter(|it| !majority_runs(it)).map(|_| self.short_since.unwrap_or(now));
         let tally = tally.filter(|_| matches!(self.phase, ResumerPhase::Calling))?;
         let is_readable = |parked: &Parked| self.unreadable.iter().all(|(it, _)| it != parked);
-        let seated = (!self.host_launches_second).then(|| seating(tally));
-        let parked = best_batons(tally, seated.as_ref()).into_iter().rfind(is_readable)?;
+        let parked = best_batons(tally).into_iter().rfind(is_readable)?;
         let RollTally { rules, answers, .. } = tally;
         let is_needed = rules.votes(parked.member)
             && !rules.has_majority(|voter| answers.get(&voter) != Some(&Presence::Parked));
@@ -219,21 +212,11 @@ impl Resumer {
         match standing {
             _ if !is_needed && !has_waited => None,
             Standing::LacksRoom => None,
-            // It must choose as the other seats do, who may have more answers by now.
-            Standing::Stranger
-                if !has_waited && seated.as_ref().is_some_and(BTreeSet::is_empty) =>
-            {
-                None
-            }
             Standing::Stranger | Standing::Second => {
                 self.phase = ResumerPhase::Reading(parked);
                 Some(ResumerStep::ReadLog(parked))
             }
             Standing::Member(_) if !rules.votes(parked.member) => None,
-            Standing::Member(me) if rules.votes(me) && seated.is_some() => {
-                let is_better = seated?.contains(&parked.member) && !majority_runs(tally);
-                (is_better && (has_waited || is_final(tally))).then_some(ResumerStep::MakeWay)
-            }
             Standing::Member(me) if rules.votes(me) => (now >= self.ask_host_at).then(|| {
                 self.ask_host_at = now + RETRY;
                 ResumerStep::LaunchSecond
@@ -250,8 +233,8 @@ impl Resumer {
     }
 }
 
-fn majority_runs(tally: &RollTally) -> bool {
-    tally.rules.has_majority(|voter| runs(tally, voter))
+fn majority_runs(RollTally { rules, answers, .. }: &RollTally) -> bool {
+    rules.has_majority(|voter| answers.get(&voter).is_some_and(|&it| it != Presence::Parked))
 }
 
 fn majority_works(RollTally { rules, answers, .. }: &RollTally) -> bool {
@@ -260,61 +243,12 @@ fn majority_works(RollTally { rules, answers, .. }: &RollTally) -> bool {
 
 /// The batons worth taking, the best last. One with no vote in the newest rules is a last resort:
 /// the members that resume may have logs that still need it.
-fn best_batons(
-    RollTally { rules, batons, .. }: &RollTally,
-    seated: Option<&BTreeSet<MemberId>>,
-) -> Vec<Parked> {
+fn best_batons(RollTally { rules, batons, .. }: &RollTally) -> Vec<Parked> {
     let has_a_voter = batons.iter().any(|(it, _)| rules.votes(it.member));
     let allowed = batons.iter().filter(|(_, verdict)| verdict.is_ok()).map(|&(parked, _)| parked);
     let mut best = Vec::from_iter(allowed.filter(|it| rules.votes(it.member) || !has_a_voter));
     // The voter that stays gets the seat's ports.
     let staying = || rules.voter_sets.first().into_iter().flatten();
-    best.sort_by_key(|it| match seated {
-        Some(seated) => seated.contains(&it.member),
-        None => staying().any(|voter| voter.member == it.member),
-    });
+    best.sort_by_key(|it| staying().any(|voter| voter.member == it.member));
     best
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use tallyguard_protocol::cell::Seated;
-    use tallyguard_protocol::disk::{LogLink, SyncedLog};
-    use tallyguard_protocol::ids::{CellId, MachineTag, PublicKey, SeatId};
-    use tallyguard_protocol::parking::CellRules;
-
-    /// Seats 1 and 2 are passing to members 11 and 12, and seat 3 is lost. So one must run its old
-    /// member, and the other its new one.
-    #[test]
-    fn a_member_makes_way_only_if_no_majority_can_run_with_it() {
-        let (id, nonce) = (|number| MemberId([number; 8]), Hash([0; 32]));
-        let seated = |number| Seated { seat: SeatId::from(number % 10), member: id(number) };
-        let sets = [[0, 11, 12, 3, 4], [0, 1, 2, 3, 4]].map(|set| set.map(seated).into());
-        let (start, end) = (LogLink::FIRST, LogLink::FIRST);
-        let log = SyncedLog { checkpoint: 0, contents: nonce, start, end };
-        let baton = Parked { cell: CellId([0; 32]), member: id(11), hop: 1, log };
-        let makes_way = |parked: &[u8]| {
-            let answers = [0, 1, 4].map(|it| (id(it), Presence::Waiting)).into_iter();
-            let mut resumer = Resumer::default();
-            let tally = RollTally {
-                number: 0,
-                nonce,
-                rules: CellRules {
-                    voter_sets: sets.to_vec(),
-                    seats: (0..5).map(|seat| (seat, MachineTag::new(PublicKey([0; 32])))).collect(),
-                    ..CellRules::default()
-                },
-                answers: answers
-                    .chain(parked.iter().map(|&it| (id(it), Presence::Parked)))
-                    .collect(),
-                batons: vec![(baton, Ok(()))],
-            };
-            resumer.hear_tally(Some(Box::new(tally)), Duration::ZERO);
-            let mut choose = |now| resumer.choose(Standing::Member(id(1)), now);
-            choose(Duration::ZERO).or(choose(TIME_TO_WORK)).is_some()
-        };
-        assert!(!makes_way(&[11, 2, 12]));
-        assert!(makes_way(&[11, 2]));
-    }
 }

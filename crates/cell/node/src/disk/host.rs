@@ -1,7 +1,7 @@
 //! The socket on standard input, over which the host has its say in the disk, addresses and the keeper.
 
 use super::caretaker::Chore;
-use crate::input::{DiskEvent, Input, KeeperEvent};
+use crate::input::{DiskEvent, Input};
 use crate::mailbox::Mailbox;
 use crate::parking::KeeperListener;
 use crate::threads::spawn;
@@ -50,9 +50,7 @@ fn follow(
                 keeper.turn_to(Some(socket.into()));
             }
             (Instruction::NoKeeper, []) => keeper.turn_to(None),
-            (Instruction::LaunchesSecond, []) => {
-                core.post(Input::Keeper(Box::new(KeeperEvent::HostLaunchesSecond)))
-            }
+            (Instruction::LaunchesSecond, []) => {}
             (Instruction::LeftDirectory(_), []) => {
                 let ((), [_lender]) = channel::receive(io::stdin())?;
                 core.post(Input::Disk(DiskEvent::LeftALog));

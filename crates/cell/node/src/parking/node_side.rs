@@ -88,7 +88,6 @@ impl KeeperSide {
 
     pub fn hear<T>(&mut self, event: KeeperEvent, node: &mut Node<T>) {
         match event {
-            KeeperEvent::HostLaunchesSecond => node.rely_on_second_launches(),
             KeeperEvent::Offered => node.expect_keeper(),
             KeeperEvent::Heard(message) => node.hear_keeper(message),
             KeeperEvent::Absent => {

@@ -1,4 +1,4 @@
-//! The upgrade of a cell of release 0.5's or 0.6's real binaries, whose keepers run on meanwhile.
+//! The upgrade of a cell of release 0.6's real binaries, whose keepers run on meanwhile.
 
 use super::running::{
     PAGE, assert_old_programs_kept, await_level, binary_of, keep_both_releases, level, old_load,
@@ -26,20 +26,11 @@ fn park_and_resume(operator: &mut Rehearsal) {
 }
 
 #[test]
-fn a_loaded_cell_of_0_5_is_upgraded_one_node_at_a_time_with_no_failed_call() {
-    upgrade_under_load("0.5", 5);
-}
-
-#[test]
 fn a_loaded_cell_of_0_6_is_upgraded_one_node_at_a_time_with_no_failed_call() {
-    upgrade_under_load("0.6", 6);
-}
-
-fn upgrade_under_load(release: &str, old_level: u8) {
-    let Some(release) = binary_of(release) else { return };
+    let Some(release) = binary_of("0.6") else { return };
     let mut operator = rehearse(&release, SET_UP);
     let load = old_load(&operator, &release);
-    await_level(&mut operator, 0, old_level);
+    await_level(&mut operator, 0, 6);
     operator.turn_to(PAGE, "Upgrade the nodes").rest();
     for heading in ["Upgrade the nodes", "Upgrade the platforms", "Upgrade the relays"] {
         operator.turn_to(RUNBOOKS, heading).rest();
@@ -49,17 +40,8 @@ fn upgrade_under_load(release: &str, old_level: u8) {
 }
 
 #[test]
-fn a_rebuilt_program_takes_over_its_volumes_in_a_cell_of_0_5() {
-    rebuild_the_program("0.5");
-}
-
-#[test]
 fn a_rebuilt_program_takes_over_its_volumes_in_a_cell_of_0_6() {
-    rebuild_the_program("0.6");
-}
-
-fn rebuild_the_program(release: &str) {
-    let Some(release) = binary_of(release) else { return };
+    let Some(release) = binary_of("0.6") else { return };
     let mut operator = rehearse(&release, SET_UP);
     let load = old_load(&operator, &release);
     load.progress(20);
@@ -75,21 +57,12 @@ fn rebuild_the_program(release: &str) {
 }
 
 #[test]
-fn a_cell_resumes_from_keepers_of_0_5_at_each_stage_of_its_upgrade() {
-    resume_at_each_stage("0.5", 5);
-}
-
-#[test]
 fn a_cell_resumes_from_keepers_of_0_6_at_each_stage_of_its_upgrade() {
-    resume_at_each_stage("0.6", 6);
-}
-
-fn resume_at_each_stage(release: &str, old_level: u8) {
-    let Some(release) = binary_of(release) else { return };
+    let Some(release) = binary_of("0.6") else { return };
     let mut operator = rehearse(&release, SET_UP);
-    await_level(&mut operator, 0, old_level);
+    await_level(&mut operator, 0, 6);
     keep_both_releases(&mut operator);
-    for (seat, its_level) in [(1, old_level), (2, old_level), (3, LEVEL)] {
+    for (seat, its_level) in [(1, 6), (2, 6), (3, LEVEL)] {
         let load = old_load(&operator, &release);
         replace_node(&mut operator, seat, "today");
         await_level(&mut operator, 0, its_level);

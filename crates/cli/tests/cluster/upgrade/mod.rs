@@ -1,4 +1,5 @@
-//! What earlier releases stored, and the meshes and programs that still run release 0.4, 0.5 or 0.6.
+//! What earlier releases stored, and the meshes and programs that still run release 0.6.
+//! Some tests run release 0.4, to have it store what no later release does.
 
 mod beside_keepers;
 mod copies;

@@ -1,4 +1,4 @@
-//! The upgrade page, run command for command on a cell of release 0.4's real binaries.
+//! The upgrade page, run command for command on a cell of release 0.6's real binaries.
 
 use super::running::{
     PAGE, SET_UP, assert_old_programs_kept, assert_says, await_level, binary_of, install,
@@ -8,13 +8,7 @@ use crate::runbooks::{BALANCE, RUNBOOKS};
 use crate::support::rehearsal::{Rehearsal, assert_rehearsed};
 use crate::support::{Program, eventually};
 use std::path::Path;
-use std::time::Duration;
-use tallyguard_control::admin_client::ask;
 use tallyguard_node_core::LEVEL;
-use tallyguard_ops::{MeshDir, in_parallel};
-use tallyguard_protocol::admin::AdminRequest;
-use tallyguard_protocol::ids::Hash;
-use tallyguard_protocol::order::{Action, Order};
 
 #[test]
 fn every_heading_with_commands_is_rehearsed_here() {
@@ -22,15 +16,15 @@ fn every_heading_with_commands_is_rehearsed_here() {
 }
 
 #[test]
-fn a_loaded_cell_of_0_4_is_upgraded_one_node_at_a_time_with_no_failed_call_and_then_recovered() {
-    let Some(release) = binary_of("0.4") else { return };
+fn a_loaded_cell_of_0_6_is_upgraded_one_node_at_a_time_with_no_failed_call_and_then_recovered() {
+    let Some(release) = binary_of("0.6") else { return };
     let mut operator = rehearse(&release, SET_UP);
     let load = old_load(&operator, &release);
     operator.shell(
         r#"cp -r host-1/account-1 snapshot
         echo '{"op": "put", "key": "later", "value": "1"}' | kv host-1 account-1"#,
     );
-    assert_eq!(level(&mut operator, 0), Some(4));
+    assert_eq!(level(&mut operator, 0), Some(6));
 
     operator.turn_to(PAGE, "Upgrade the nodes").rest();
     operator.turn_to(RUNBOOKS, "Upgrade the nodes").rest();
@@ -64,7 +58,7 @@ fn a_loaded_cell_of_0_4_is_upgraded_one_node_at_a_time_with_no_failed_call_and_t
 /// Each release must lead the other's nodes, and give its state to the other's joiners.
 #[test]
 fn a_cell_that_is_partly_upgraded_serves_boots_and_can_go_back() {
-    let Some(release) = binary_of("0.4") else { return };
+    let Some(release) = binary_of("0.6") else { return };
     let mut operator = rehearse(&release, SET_UP);
     let load = old_load(&operator, &release);
     keep_both_releases(&mut operator);
@@ -75,16 +69,16 @@ fn a_cell_that_is_partly_upgraded_serves_boots_and_can_go_back() {
         let mut kv = Program::start(&mut old_kv(&operator, &release, "account-1")).booted();
         assert_eq!(kv.get("step"), step.checked_sub(1).map(|last| last.to_string()));
         kv.put("step", &step.to_string());
-        assert_eq!(level(&mut operator, 0), Some(4));
+        assert_eq!(level(&mut operator, 0), Some(6));
     }
     assert_old_programs_kept(&operator, &release, &load.stop_unharmed());
 }
 
-/// Each release must read the logs that the other has written at level 4.
+/// Each release must read the logs that the other has written at level 6.
 #[test]
 fn a_cell_that_stops_halfway_through_its_upgrade_is_recovered_by_either_release() {
-    let Some(release) = binary_of("0.4") else { return };
-    for (binaries, its_level) in [("earlier", 4), ("today", LEVEL)] {
+    let Some(release) = binary_of("0.6") else { return };
+    for (binaries, its_level) in [("earlier", 6), ("today", LEVEL)] {
         let mut operator = rehearse(&release, SET_UP);
         let load = old_load(&operator, &release);
         keep_both_releases(&mut operator);
@@ -102,8 +96,8 @@ fn a_cell_that_stops_halfway_through_its_upgrade_is_recovered_by_either_release(
 }
 
 #[test]
-fn once_the_level_has_risen_a_node_of_0_4_is_an_obstacle_to_a_restart_and_is_not_admitted() {
-    let Some(old) = binary_of("0.4") else { return };
+fn once_the_level_has_risen_a_node_of_0_6_is_an_obstacle_to_a_restart_and_is_not_admitted() {
+    let Some(old) = binary_of("0.6") else { return };
     let (mut operator, _) = Rehearsal::set_up();
     let mut await_with = |image: &Path, obstacle: serde_json::Value| {
         operator.shell(&format!(
@@ -129,36 +123,11 @@ fn once_the_level_has_risen_a_node_of_0_4_is_an_obstacle_to_a_restart_and_is_not
 
 #[test]
 fn status_names_an_empty_seat_that_holds_the_level_back() {
-    let Some(release) = binary_of("0.4") else { return };
+    let Some(release) = binary_of("0.6") else { return };
     let mut operator = rehearse(&release, SET_UP);
     assert_says(&operator.shell("new/tallyguard status"), "hold it at level", 0);
     let said = operator.shell(
         "enrol node-9; list_seat 9 south; tallyguard order add-seat 9; new/tallyguard status",
     );
-    assert_says(&said, "seats [9] have no node, and hold it at level 4", 1);
-}
-
-/// Any host can keep such an order from a cell that is upgraded already, and send it here at will.
-#[test]
-fn an_order_of_level_5_breaks_no_link_to_a_leader_of_0_4() {
-    let Some(release) = binary_of("0.4") else { return };
-    let mut operator = rehearse(&release, SET_UP);
-    keep_both_releases(&mut operator);
-    replace_node(&mut operator, 1, "today");
-    let mesh = MeshDir::open(&operator.path("mesh")).unwrap();
-    let signer = mesh.signer(Some(operator.path("signing-1.key"))).unwrap();
-    let order = Order {
-        cell: mesh.cell(None).unwrap().charter().unwrap().id(),
-        sequence: operator.shell("tallyguard order next").trim().parse().unwrap(),
-        action: Action::Tag { salt: Hash::random() },
-    };
-    let request = AdminRequest::Order(Box::new(signer.sign(order)));
-    let status = operator.status();
-    let new_node = status["nodes"][0]["address"].as_str().unwrap();
-    // A pair of nodes has two links, and says nothing until both are gone.
-    in_parallel(0..8, |_| {
-        (0..20).for_each(|_| _ = ask(new_node, &request, Duration::from_millis(50)))
-    });
-    let logs = operator.shell("cat node-[23]/node.log");
-    assert!(!logs.contains("malformed"), "{logs}");
+    assert_says(&said, "seats [9] have no node, and hold it at level 6", 1);
 }

@@ -117,8 +117,8 @@ pub fn assert_says(printed: &str, words: &str, times: usize) {
 }
 
 #[test]
-fn todays_binary_gives_another_version_than_release_0_4() {
-    let Some(release) = binary_of("0.4") else { return };
+fn todays_binary_gives_another_version_than_release_0_6() {
+    let Some(release) = binary_of("0.6") else { return };
     let version = |binary: &Path| Command::new(binary).arg("--version").output().unwrap().stdout;
     assert_ne!(version(&release), version(Path::new(BINARY)));
 }

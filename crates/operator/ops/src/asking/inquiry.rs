@@ -177,7 +177,6 @@ pub(crate) fn ask_for_statuses(
     let knocks = Vec::from_iter(lines.iter().map(|_| OnceCell::new()));
     let shows_life = |seat: usize| {
         let line = lines[seat].clone();
-        // Release 0.4 hangs up on this request, which is a sign of life too.
         let knock = || thread::spawn(move || drop(line.ask(&AdminRequest::Parking, timeout)));
         knocks[seat].get_or_init(knock).is_finished()
     };

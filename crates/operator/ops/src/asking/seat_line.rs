@@ -22,7 +22,7 @@ impl SeatLine {
         !self.0.is_awaited()
     }
 
-    /// Adds what a node says of parking to its status. One of release 0.4 refuses both questions.
+    /// Adds what a node says of parking to its status.
     pub fn ask_about_parking(&self, status: &mut NodeStatus, timeout: Duration) {
         // In this order, a keeper that has answered did so before the node said what is parked.
         let keeper = self.ask(&AdminRequest::Keeper, timeout);

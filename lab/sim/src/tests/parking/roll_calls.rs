@@ -26,9 +26,8 @@ fn node_on(world: &World, place: Place) -> NodeId {
 /// Two seats of five are passing to joiners, and the first has lost its old member. A third voter
 /// parks, and cannot read its log. Without it, the second seat must run its old member.
 /// Returns that third voter's machine.
-fn swap_beside_a_voter_that_cannot_resume(starts_no_second: bool) -> Checked<(World, Place)> {
+fn swap_beside_a_voter_that_cannot_resume() -> Checked<(World, Place)> {
     let mut world = kept_world(5, 0, 0, ms(1000))?;
-    world.cells[0].machines.iter_mut().for_each(|it| it.starts_no_second = starts_no_second);
     let [first, second, third] = [1, 2, 3].map(|step| (leader(&world) + step) % 5);
     world.end_node(first, Death::Kill);
     world.stop_node(second);
@@ -42,27 +41,20 @@ fn swap_beside_a_voter_that_cannot_resume(starts_no_second: bool) -> Checked<(Wo
     Ok((world, place))
 }
 
-/// A supervisor of 0.5 starts no second launch, so its one launch must choose a member.
-const SUPERVISORS: [(bool, Hard); 2] = [(false, Hard::SecondLaunchResumed), (true, Hard::MadeWay)];
-
 #[test]
 fn a_seat_runs_its_old_voter_once_a_parked_one_that_had_answered_is_lost() -> Checked {
-    for (starts_no_second, way) in SUPERVISORS {
-        let (mut world, place) = swap_beside_a_voter_that_cannot_resume(starts_no_second)?;
-        world.end_node(node_on(&world, place), Death::PowerLoss);
-        world.finish()?;
-        assert!(world.reached.contains(&way));
-    }
+    let (mut world, place) = swap_beside_a_voter_that_cannot_resume()?;
+    world.end_node(node_on(&world, place), Death::PowerLoss);
+    world.finish()?;
+    assert!(world.reached.contains(&Hard::SecondLaunchResumed));
     Ok(())
 }
 
 #[test]
 fn a_seat_runs_its_old_voter_beside_a_parked_one_that_answers_but_never_resumes() -> Checked {
-    for (starts_no_second, way) in SUPERVISORS {
-        let (mut world, _) = swap_beside_a_voter_that_cannot_resume(starts_no_second)?;
-        world.finish()?;
-        assert!(world.reached.contains(&way));
-    }
+    let (mut world, _) = swap_beside_a_voter_that_cannot_resume()?;
+    world.finish()?;
+    assert!(world.reached.contains(&Hard::SecondLaunchResumed));
     Ok(())
 }
 

@@ -84,10 +84,7 @@ fn a_cell_that_is_struck_in_a_swap_opens_by_itself_if_its_majority_is_left() {
 
 /// Restarts `count` followers, and loses another for good once their joiners have votes.
 fn lose_a_voter_in_a_swap(voters: u8, count: usize) -> (World, Vec<NodeId>) {
-    lose_a_voter_of(kept_world(voters, 0, 0, ms(1000)).unwrap(), count)
-}
-
-fn lose_a_voter_of(mut world: World, count: usize) -> (World, Vec<NodeId>) {
+    let mut world = kept_world(voters, 0, 0, ms(1000)).unwrap();
     let (leader, seats) = (leader(&world), usize::from(world.plan.voters));
     let joiners = Vec::from_iter((1..=count).map(|step| (leader + step) % seats).map(|id| {
         world.stop_node(id);
@@ -116,16 +113,9 @@ fn either_of_two_changing_seats_can_do_without_its_old_members_log() -> Checked 
     Ok(())
 }
 
-/// Such a seat runs one member, so one must run its old member and the other its new one.
 #[test]
-fn two_changing_seats_outlive_a_lost_voter_whichever_supervisors_are_of_0_5() -> Checked {
-    (1..32).try_for_each(|old_ones| {
-        let mut world = kept_world(5, 0, 0, ms(1000))?;
-        for (at, machine) in world.cells[0].machines.iter_mut().enumerate() {
-            machine.starts_no_second = old_ones >> at & 1 == 1;
-        }
-        lose_a_voter_of(world, 2).0.finish()
-    })
+fn two_changing_seats_outlive_a_lost_voter() -> Checked {
+    lose_a_voter_in_a_swap(5, 2).0.finish()
 }
 
 /// Two voters of five are lost, so the later roll call needs the answer of the earlier second launch.

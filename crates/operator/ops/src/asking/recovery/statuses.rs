@@ -116,7 +116,7 @@ impl Statuses {
         self.seats_that(NodeStatus::awaits_its_keeper)
     }
 
-    /// The seats whose nodes know what their keepers hold. One of release 0.5 does not say.
+    /// The seats whose nodes know what their keepers hold.
     pub(super) fn sure_of_their_keepers(&self) -> Vec<SeatId> {
         self.seats_that(|node| node.keeper.is_some() && !node.awaits_its_keeper())
     }
