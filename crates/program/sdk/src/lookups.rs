@@ -32,8 +32,7 @@ impl Driver {
             Some(value) => Ok(value.map(<[u8]>::to_vec)),
             None => Err(store.runs().clone()),
         };
-        let taken = limits::check_entry(key, None)
-            .and_then(|()| self.step(|state| state.instance.take_read(look)));
+        let taken = limits::check_entry(key, None).and_then(|()| self.take_read(look));
         let (runs, ticket) = match taken {
             Ok((Err(runs), ticket)) => (runs, ticket),
             Ok((Ok(value), ticket)) => return Pending::read(self, Ok((Ok(value), ticket))),
@@ -94,7 +93,7 @@ impl Driver {
         shared: impl FnOnce(ScanPage) -> T,
         layered: impl FnOnce(&View, KeyRange) -> Result<T, Error> + Send + 'static,
     ) -> Pending<T> {
-        let (store, ticket) = match self.step(|state| state.instance.take_read(Store::clone)) {
+        let (store, ticket) = match self.take_read(Store::clone) {
             Ok(taken) => taken,
             Err(error) => return Pending::read(self, Err(error)),
         };

@@ -3,7 +3,7 @@
 use crate::Options;
 use crate::driver::Driver;
 use crate::format::entry::KeyChange;
-use crate::instance::{Booted, CallKind, Instance, Purpose, Ticket};
+use crate::instance::{Booted, Instance, Purpose, Ticket};
 use crate::limits::{self, VolumeUsage};
 use crate::lookups::MissThread;
 use crate::pending::WriteFailure;
@@ -165,15 +165,13 @@ impl Volume {
     /// For the SQLite adapter. It is a [`Self::read`] of nothing.
     #[doc(hidden)]
     pub fn confirm(&self) -> Pending<()> {
-        let taken = self.driver.step(|state| state.instance.take_call(CallKind::Read));
-        Pending::read(&self.driver, taken.map(|ticket| (Ok(()), ticket)))
+        Pending::read(&self.driver, self.driver.take_read(|_| Ok(())))
     }
 
     /// For the SQLite adapter. It fails if this instance knows that it takes no calls, and asks the mesh nothing.
     #[doc(hidden)]
     pub fn check_alive(&self) -> Result<(), Error> {
-        self.driver.spin_while_locked();
-        self.driver.lock()?.instance.store().map(drop)
+        self.driver.check_alive()
     }
 
     /// For the SQLite adapter, whose transactions outlast a call.
@@ -284,8 +282,7 @@ impl Volume {
     /// # Errors
     /// Those of [`Self::read`].
     pub fn usage(&self) -> Pending<VolumeUsage> {
-        let taken = self.driver.step(|state| state.instance.take_read(|store| Ok(store.usage())));
-        Pending::read(&self.driver, taken)
+        Pending::read(&self.driver, self.driver.take_read(|store| Ok(store.usage())))
     }
 
     /// Proves to a client that this program, and no clone, owned the volume after `challenge`

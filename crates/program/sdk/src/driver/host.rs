@@ -89,7 +89,8 @@ pub struct Inbox(pub(super) Weak<Driver>);
 impl Inbox {
     /// Takes an envelope from the mesh. One that is forged, repeated or late does no harm.
     pub fn receive(&self, envelope: Envelope<'_>) {
-        step(&self.0, |state| match envelope.kind {
+        let Some(driver) = self.0.upgrade() else { return };
+        driver.tell_beside_reads(|state| match envelope.kind {
             Kind::Reply => state.reply(envelope),
             Kind::RoutingHint => state.take_hint(envelope),
             Kind::Welcome => {

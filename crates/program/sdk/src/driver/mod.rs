@@ -6,6 +6,7 @@
 mod blocks;
 mod host;
 mod jobs;
+mod joining;
 mod lateness;
 mod lock;
 mod pool;
@@ -22,6 +23,7 @@ use crate::instance::{BareInstance, Booted, Instance, Launch, Output, Purpose, T
 use crate::recovery_watch::{HintedGenerations, RecoveryWatch};
 use crate::{Error, Options, check_process};
 use jobs::{JobThreads, LayerChores};
+use joining::{OfferNotes, ReadOffer};
 use lateness::AnswerTimer;
 use lock::{BodyLock, Locked};
 use reads::{OpenSnapshots, ReadAids};
@@ -50,6 +52,7 @@ pub(crate) struct Driver {
     has_dropped_write: AtomicBool,
     /// Likewise, since a body may ask for it.
     pub epoch: AtomicU64,
+    offer: ReadOffer,
     read_aids: OnceLock<Box<ReadAids>>,
     cache_bytes: usize,
     /// None if the program keeps its own files.
@@ -89,6 +92,7 @@ pub(crate) struct DriverState {
     /// Those who wait for the instance to end, and whether each has it ask the mesh.
     watchers: BTreeMap<u64, (Waker, bool)>,
     snapshots: OpenSnapshots,
+    offer: OfferNotes,
     tick_requested: bool,
     /// A close whose future is dropped leaves no handle, and its healing must go on.
     kept_alive: Option<Arc<Driver>>,
@@ -158,6 +162,7 @@ impl Driver {
             waiters: VecDeque::new(),
             watchers: BTreeMap::new(),
             snapshots: OpenSnapshots::default(),
+            offer: OfferNotes::default(),
             tick_requested: false,
             kept_alive: None,
         });
@@ -168,6 +173,7 @@ impl Driver {
             Self {
                 state,
                 turn,
+                offer: ReadOffer::default(),
                 read_aids,
                 cache_bytes,
                 has_dropped_write,
@@ -183,6 +189,15 @@ impl Driver {
 
     pub fn lock(&self) -> Result<Locked<'_, DriverState>, Error> {
         if self.is_in_a_body() { Err(lock::called_from_a_body()) } else { self.state.lock() }
+    }
+
+    /// Fails where [`Self::lock`] would.
+    fn check_outside_a_body(&self) -> Result<(), Error> {
+        if self.is_in_a_body() {
+            Err(lock::called_from_a_body())
+        } else {
+            self.state.check_outside()
+        }
     }
 
     pub fn free_disk_bytes(&self) -> Option<u64> {
@@ -204,6 +219,15 @@ impl Driver {
     pub fn tell(self: &Arc<Self>, input: impl FnOnce(&mut DriverState)) {
         let Ok(state) = self.state.lock() else { return };
         let _ = self.step_locked(state, |state| {
+            input(state);
+            Ok(())
+        });
+    }
+
+    /// The same, as [`Self::step_beside_reads`].
+    fn tell_beside_reads(self: &Arc<Self>, input: impl FnOnce(&mut DriverState)) {
+        let Ok(state) = self.state.lock() else { return };
+        let _ = self.step_beside_reads(state, |state| {
             input(state);
             Ok(())
         });
@@ -232,6 +256,17 @@ impl Driver {
         mut state: Locked<'_, DriverState>,
         input: impl FnOnce(&mut DriverState) -> Result<T, Error>,
     ) -> Result<T, Error> {
+        self.offer.withdraw(&mut state);
+        self.step_beside_reads(state, input)
+    }
+
+    /// For an input that is no write and no tick. Reads go on joining meanwhile.
+    fn step_beside_reads<T>(
+        self: &Arc<Self>,
+        mut state: Locked<'_, DriverState>,
+        input: impl FnOnce(&mut DriverState) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        self.offer.tell_instance(&mut state);
         let result = input(&mut state);
         // A body may have forked.
         check_process()?;
@@ -240,6 +275,7 @@ impl Driver {
         }
         let mut effects = state.effects();
         self.epoch.store(state.instance.epoch(), Ordering::Release);
+        self.offer.follow(&mut state);
         if state.instance.ended().is_some() {
             self.wipe_what_was_read(&mut state);
         }
@@ -330,8 +366,12 @@ impl Driver {
         result.expect("a link blocks until the call has ended")
     }
 
-    pub fn poll_call(&self, ticket: Ticket, waker: &Waker) -> Poll<Result<u64, Error>> {
+    pub fn poll_call(self: &Arc<Self>, ticket: Ticket, waker: &Waker) -> Poll<Result<u64, Error>> {
         let doubted = |error: Error| error.doubted_if(ticket.changes_volume());
+        if self.offer.has_confirmed(&ticket) {
+            let checked = self.check_outside_a_body().and_then(|()| self.check_no_dropped_write());
+            return Poll::Ready(checked.map(|()| ticket.counter));
+        }
         let mut state = self.lock().map_err(doubted)?;
         if let Some(outcome) = state.instance.outcome(&ticket) {
             let checked =
@@ -341,6 +381,9 @@ impl Driver {
         match state.waiters.binary_search_by_key(&ticket, |waiter| waiter.0) {
             Ok(at) => state.waiters[at].1.clone_from(waker),
             Err(at) => state.waiters.insert(at, (ticket, waker.clone())),
+        }
+        if self.offer.has_untold_reads(&state) {
+            self.step_beside_reads(state, |_| Ok(())).map_err(doubted)?;
         }
         Poll::Pending
     }

@@ -8,7 +8,7 @@ use crate::store::Store;
 use crate::transaction::Transaction;
 use crate::{Error, View};
 use std::cell::Cell;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::sync::{Arc, PoisonError, RwLock, Weak};
 
 thread_local! {
     /// The address of the driver whose closure this thread runs outside the lock, or 0.
@@ -22,7 +22,7 @@ pub(super) struct ReadAids {
 }
 
 /// A snapshot that is wiped when its instance ends, though its holder keeps it.
-pub(crate) struct RevocableStore(Mutex<Option<Arc<Store>>>);
+pub(crate) struct RevocableStore(RwLock<Option<Arc<Store>>>);
 
 #[derive(Default)]
 pub(super) struct OpenSnapshots(Vec<Weak<RevocableStore>>);
@@ -31,12 +31,8 @@ pub(super) struct OpenSnapshots(Vec<Weak<RevocableStore>>);
 pub(crate) type TakenCall<T, E = Error> = Result<(Result<T, E>, Ticket), Error>;
 
 impl RevocableStore {
-    fn lock(&self) -> MutexGuard<'_, Option<Arc<Store>>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
     pub fn get(&self) -> Option<Arc<Store>> {
-        self.lock().clone()
+        self.0.read().unwrap_or_else(PoisonError::into_inner).clone()
     }
 }
 
@@ -93,13 +89,14 @@ impl Driver {
 
     /// The mesh confirms the call while `body` runs. Under the lock it costs less, if nothing is on the disk.
     pub(crate) fn read<T>(self: &Arc<Self>, body: impl FnOnce(&View) -> T) -> TakenCall<T> {
-        let mut state = self.lock()?;
-        if !state.instance.store()?.runs().is_layered() {
-            let taken = self.step_locked(state, |state| state.instance.read(body));
-            return taken.map(|(value, ticket)| (Ok(value), ticket));
+        if self.read_aids.get().is_none() {
+            let mut state = self.lock()?;
+            if !state.instance.store()?.runs().is_layered() {
+                let taken = self.step_locked(state, |state| state.instance.read(body));
+                return taken.map(|(value, ticket)| (Ok(value), ticket));
+            }
         }
-        let (store, ticket) =
-            self.step_locked(state, |state| state.instance.take_read(Store::clone))?;
+        let (store, ticket) = self.take_read(Store::clone)?;
         self.confirming(self.show(store, body), ticket)
     }
 
@@ -142,6 +139,10 @@ impl Driver {
     }
 
     pub(crate) fn revocable_snapshot(&self) -> Result<Arc<RevocableStore>, Error> {
+        self.check_outside_a_body()?;
+        if let Some(snapshot) = self.offer.shared_snapshot() {
+            return Ok(snapshot);
+        }
         self.spin_while_locked();
         let state = &mut *self.lock()?;
         let store = Some(Arc::new(state.instance.store()?.clone()));
@@ -151,13 +152,14 @@ impl Driver {
             open.reserve(open.len());
         }
         open.push(Arc::downgrade(&snapshot));
+        self.offer.share(&snapshot);
         Ok(snapshot)
     }
 
     /// For an instance that has ended.
     pub(super) fn wipe_what_was_read(&self, state: &mut DriverState) {
         for snapshot in std::mem::take(&mut state.snapshots.0).iter().filter_map(Weak::upgrade) {
-            snapshot.lock().take();
+            snapshot.0.write().unwrap_or_else(PoisonError::into_inner).take();
         }
         self.read_aids.get().iter().for_each(|aids| aids.cache.close());
     }

@@ -8,7 +8,7 @@ use super::channel::{Heard, MeshChannel};
 use super::claimant::Claimant;
 use super::ownership::{Course, Ownership};
 use super::renewal::Renewal;
-use super::ticket::{CallKind, Ticket};
+use super::ticket::{CallKind, ReadMarks, Ticket};
 use super::{Launch, Outputs, Purpose};
 use crate::{Error, Stall, StandbyState, TICK};
 use std::io::ErrorKind;
@@ -225,11 +225,21 @@ impl BareInstance {
         self.calls += 1;
         Ok(Ticket {
             number: self.calls,
+            seat: 0,
             kind,
             counter: self.ownership.taken,
             serial: self.channel.next_serial(),
             deadline: self.ticks.saturating_add(self.timeout_ticks),
         })
+    }
+
+    pub(super) fn read_marks(&self) -> ReadMarks {
+        let Ownership { watermarks, held_after, .. } = &self.ownership;
+        ReadMarks {
+            next_serial: self.channel.next_serial(),
+            confirmed_end: watermarks.confirmed.map_or(0, |serial| serial.saturating_add(1)),
+            released: held_after.unwrap_or(u64::MAX).min(watermarks.acked),
+        }
     }
 
     pub(super) fn outcome(&self, ticket: &Ticket) -> Option<Result<u64, Error>> {
@@ -238,8 +248,7 @@ impl BareInstance {
         let late = self.ticks > ticket.deadline && !must_wait;
         let failure = self.ended().cloned().or(late.then_some(Error::Unavailable(Stall::Timeout)));
         let alive = self.ended().is_none();
-        let is_held = self.ownership.held_after.is_some_and(|last| ticket.counter > last);
-        let is_acked = watermarks.cover(ticket.counter, ticket.serial) && !is_held;
+        let is_acked = self.read_marks().cover(ticket);
         if is_acked && ticket.kind == CallKind::Write && self.ownership.is_unowned(ticket.counter) {
             return Some(Err(Error::Unavailable(Stall::Timeout).doubted_if(true)));
         }

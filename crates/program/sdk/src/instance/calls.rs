@@ -1,6 +1,6 @@
 //! The calls that read and write a key-value volume.
 
-use super::{CallKind, Instance, Ticket};
+use super::{CallKind, Instance, ReadMarks, Ticket};
 use crate::changes::Changes;
 use crate::format::entry::KeyChange;
 use crate::segment::{BlockSource, SegmentReader};
@@ -86,6 +86,15 @@ impl Instance {
         look: impl FnOnce(&Store) -> T,
     ) -> Result<(T, Ticket), Error> {
         Ok((look(self.store()?), self.take_call(CallKind::Read)?))
+    }
+
+    pub(crate) fn read_marks(&self) -> ReadMarks {
+        self.bare.read_marks()
+    }
+
+    /// Whether a read would be taken now, and would see what the call with this ticket saw.
+    pub(crate) fn is_unchanged_since(&self, ticket: &Ticket) -> bool {
+        self.bare.check_serving().is_ok() && self.bare.ownership.taken == ticket.counter
     }
 
     /// What it shows may be stale or unacked.

@@ -46,8 +46,8 @@ pub use layered::HeldState;
 pub use layers::{DoneJob, VolumeJob};
 pub use standby::StandbyState;
 pub use stores::StoresWord;
-pub(crate) use ticket::CallKind;
 pub use ticket::Ticket;
+pub(crate) use ticket::{CallKind, ReadMarks};
 
 use crate::disk::{DiskOp, DiskResult, GroupId, Lane, News};
 use crate::format::Keys;

@@ -6,14 +6,15 @@
 use super::pointer::BlockId;
 use crate::wiped::Wiped;
 use std::collections::VecDeque;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::sync::{Arc, PoisonError, RwLock, RwLockWriteGuard};
 
 const SHARDS: usize = 16;
 /// A block's place in the map and on the clock, and its allocations' headers.
 const BYTES_BESIDE_A_BLOCK: usize = 160;
 
 pub(crate) struct BlockCache {
-    shards: [Mutex<CacheShard>; SHARDS],
+    shards: [RwLock<CacheShard>; SHARDS],
 }
 
 /// How many passes of the hand a block outlasts after a use.
@@ -27,7 +28,7 @@ pub(super) enum BlockRole {
 #[derive(Default)]
 #[repr(align(128))]
 struct CacheShard {
-    blocks: foldhash::HashMap<BlockId, (Arc<Wiped>, u8)>,
+    blocks: foldhash::HashMap<BlockId, (Arc<Wiped>, AtomicU8)>,
     clock: VecDeque<BlockId>,
     bytes: usize,
     limit: usize,
@@ -39,18 +40,21 @@ fn cost(block: &Wiped) -> usize {
 
 impl BlockCache {
     pub fn new(bytes: usize) -> Self {
-        let shard = |_| Mutex::new(CacheShard { limit: bytes / SHARDS, ..CacheShard::default() });
+        let shard = |_| RwLock::new(CacheShard { limit: bytes / SHARDS, ..CacheShard::default() });
         Self { shards: std::array::from_fn(shard) }
     }
 
-    fn shard(&self, at: usize) -> MutexGuard<'_, CacheShard> {
-        self.shards[at % SHARDS].lock().unwrap_or_else(PoisonError::into_inner)
+    fn shard(&self, at: usize) -> RwLockWriteGuard<'_, CacheShard> {
+        self.shards[at % SHARDS].write().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub(super) fn get(&self, id: BlockId, role: BlockRole) -> Option<Arc<Wiped>> {
-        let mut shard = self.shard(id as usize);
-        let (block, lives) = shard.blocks.get_mut(&id)?;
-        *lives = role as u8;
+        let shard = self.shards[id as usize % SHARDS].read();
+        let shard = shard.unwrap_or_else(PoisonError::into_inner);
+        let (block, lives) = shard.blocks.get(&id)?;
+        if lives.load(Relaxed) != role as u8 {
+            lives.store(role as u8, Relaxed);
+        }
         Some(block.clone())
     }
 
@@ -65,8 +69,8 @@ impl BlockCache {
         while shard.bytes > shard.limit {
             let oldest = shard.clock.pop_front().expect("the new block fits alone");
             let (old, lives) = shard.blocks.get_mut(&oldest).expect("the clock has each block");
-            if let Some(fewer) = lives.checked_sub(1) {
-                *lives = fewer;
+            if let Some(fewer) = lives.get_mut().checked_sub(1) {
+                *lives.get_mut() = fewer;
                 shard.clock.push_back(oldest);
             } else {
                 shard.bytes -= cost(old);
@@ -74,7 +78,7 @@ impl BlockCache {
             }
         }
         // One life short, so that a block which is read once displaces none that is read again.
-        shard.blocks.insert(id, (block.clone(), role as u8 - 1));
+        shard.blocks.insert(id, (block.clone(), (role as u8 - 1).into()));
         shard.clock.push_back(id);
     }
 
