@@ -13,6 +13,7 @@ mod handles;
 mod handshakes;
 mod healing;
 mod hints;
+mod joined_reads;
 mod keyless;
 mod large_reads;
 mod moves;
