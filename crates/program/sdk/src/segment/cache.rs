@@ -1,4 +1,4 @@
-//! Blocks that have been checked and opened, within a bound on their bytes.
+//! Blocks that have been checked and opened, and the answers that were found in them, within a bound on their bytes.
 //!
 //! A clock hand takes a life from each block that it passes, and evicts one that has none. A block is wiped once
 //! it is evicted and its last reader has let it go.
@@ -6,80 +6,134 @@
 use super::pointer::BlockId;
 use crate::wiped::Wiped;
 use std::collections::VecDeque;
+use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
-use std::sync::{Arc, PoisonError, RwLock, RwLockWriteGuard};
+use std::sync::{Arc, LockResult, PoisonError, RwLock, RwLockWriteGuard, TryLockResult};
 
-const SHARDS: usize = 16;
+const SHARDS: usize = 32;
+/// An insertion holds a shard for a microsecond or two. To sleep and be woken takes ten times that.
+const SPINS: usize = 400;
 /// A block's place in the map and on the clock, and its allocations' headers.
-const BYTES_BESIDE_A_BLOCK: usize = 160;
+const BYTES_BESIDE_A_BLOCK: usize = 192;
+/// Answers take at most one of so many shares of a full cache. More would add few hits, and crowd out indexes.
+const SHARES_FOR_ANSWERS: usize = 4;
 
 pub(crate) struct BlockCache {
     shards: [RwLock<CacheShard>; SHARDS],
+    /// It is seeded, so nobody can choose keys whose answers displace each other.
+    hasher: foldhash::quality::RandomState,
 }
 
-/// How many passes of the hand a block outlasts after a use.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum BlockRole {
-    Data = 1,
-    Index = 2,
-    Filter = 3,
+    Data,
+    Index,
+    Filter,
+    /// The entry that a search of all the runs found for one key, or a deletion if it found none.
+    Answer,
+}
+
+impl BlockRole {
+    /// How many passes of the hand a block outlasts after a use.
+    fn lives(self) -> u8 {
+        match self {
+            Self::Data => 1,
+            Self::Index => 2,
+            Self::Filter | Self::Answer => 3,
+        }
+    }
 }
 
 #[derive(Default)]
 #[repr(align(128))]
 struct CacheShard {
     blocks: foldhash::HashMap<BlockId, (Arc<Wiped>, AtomicU8)>,
-    clock: VecDeque<BlockId>,
-    bytes: usize,
+    /// Answers have a hand of their own, since the blocks' passes far more often for the same bytes.
+    of_blocks: CacheClock,
+    of_answers: CacheClock,
     limit: usize,
+}
+
+#[derive(Default)]
+struct CacheClock {
+    ids: VecDeque<BlockId>,
+    bytes: usize,
 }
 
 fn cost(block: &Wiped) -> usize {
     block.capacity() + BYTES_BESIDE_A_BLOCK
 }
 
+fn spinning<T>(attempt: impl Fn() -> TryLockResult<T>, wait: impl FnOnce() -> LockResult<T>) -> T {
+    let soon = (0..SPINS).find_map(|_| attempt().inspect_err(|_| std::hint::spin_loop()).ok());
+    soon.unwrap_or_else(|| wait().unwrap_or_else(PoisonError::into_inner))
+}
+
 impl BlockCache {
     pub fn new(bytes: usize) -> Self {
         let shard = |_| RwLock::new(CacheShard { limit: bytes / SHARDS, ..CacheShard::default() });
-        Self { shards: std::array::from_fn(shard) }
+        Self { shards: std::array::from_fn(shard), hasher: Default::default() }
     }
 
     fn shard(&self, at: usize) -> RwLockWriteGuard<'_, CacheShard> {
-        self.shards[at % SHARDS].write().unwrap_or_else(PoisonError::into_inner)
+        let shard = &self.shards[at % SHARDS];
+        spinning(|| shard.try_write(), || shard.write())
+    }
+
+    /// For the answer about `key` in runs with these `contents`. Another key may have the same id.
+    pub(super) fn id_of_answer(&self, contents: u64, key: &[u8]) -> BlockId {
+        BlockId::from(contents) << 64 | BlockId::from(self.hasher.hash_one(key))
+    }
+
+    /// `look` runs under the shard's lock. That costs less than a share in a block which other threads use.
+    pub(super) fn look<T>(
+        &self,
+        id: BlockId,
+        role: BlockRole,
+        look: impl FnOnce(&Arc<Wiped>) -> T,
+    ) -> Option<T> {
+        let shard = &self.shards[id as usize % SHARDS];
+        let shard = spinning(|| shard.try_read(), || shard.read());
+        let (block, lives) = shard.blocks.get(&id)?;
+        if lives.load(Relaxed) != role.lives() {
+            lives.store(role.lives(), Relaxed);
+        }
+        Some(look(block))
     }
 
     pub(super) fn get(&self, id: BlockId, role: BlockRole) -> Option<Arc<Wiped>> {
-        let shard = self.shards[id as usize % SHARDS].read();
-        let shard = shard.unwrap_or_else(PoisonError::into_inner);
-        let (block, lives) = shard.blocks.get(&id)?;
-        if lives.load(Relaxed) != role as u8 {
-            lives.store(role as u8, Relaxed);
-        }
-        Some(block.clone())
+        self.look(id, role, Arc::clone)
     }
 
     pub(super) fn insert(&self, id: BlockId, role: BlockRole, block: &Arc<Wiped>) {
         // It is dropped last, so that blocks are wiped outside the lock.
         let mut evicted = smallvec::SmallVec::<[_; 4]>::new();
-        let shard = &mut *self.shard(id as usize);
-        if cost(block) > shard.limit || shard.blocks.contains_key(&id) {
+        let CacheShard { blocks, of_blocks, of_answers, limit } = &mut *self.shard(id as usize);
+        if cost(block) > *limit || blocks.contains_key(&id) {
             return;
         }
-        shard.bytes += cost(block);
-        while shard.bytes > shard.limit {
-            let oldest = shard.clock.pop_front().expect("the new block fits alone");
-            let (old, lives) = shard.blocks.get_mut(&oldest).expect("the clock has each block");
+        while of_blocks.bytes + of_answers.bytes + cost(block) > *limit {
+            let answers_yield =
+                of_answers.bytes > *limit / SHARES_FOR_ANSWERS || of_blocks.bytes == 0;
+            let clock = if answers_yield { &mut *of_answers } else { &mut *of_blocks };
+            let oldest = clock.ids.pop_front().expect("the new block fits alone");
+            let (old, lives) = blocks.get_mut(&oldest).expect("the clock has each block");
             if let Some(fewer) = lives.get_mut().checked_sub(1) {
                 *lives.get_mut() = fewer;
-                shard.clock.push_back(oldest);
+                clock.ids.push_back(oldest);
             } else {
-                shard.bytes -= cost(old);
-                evicted.extend(shard.blocks.remove(&oldest));
+                clock.bytes -= cost(old);
+                evicted.extend(blocks.remove(&oldest));
             }
         }
-        // One life short, so that a block which is read once displaces none that is read again.
-        shard.blocks.insert(id, (block.clone(), (role as u8 - 1).into()));
-        shard.clock.push_back(id);
+        // With fewer lives, so that a block which is read once displaces none that is read again.
+        let (clock, lives) = match role {
+            BlockRole::Answer => (of_answers, 0),
+            _ => (of_blocks, role.lives() - 1),
+        };
+        blocks.insert(id, (block.clone(), lives.into()));
+        clock.ids.push_back(id);
+        clock.bytes += cost(block);
     }
 
     /// Evicts every block, and takes none from now on.
@@ -99,7 +153,8 @@ mod tests {
         let (cache, mut held) = (BlockCache::new(1 << 20), Vec::new());
         for id in 0..5000 {
             let block = Arc::new(Wiped(vec![id as u8; 1000 + id % 3000]));
-            cache.insert(id as BlockId, BlockRole::Data, &block);
+            let role = if id % 3 == 1 { BlockRole::Answer } else { BlockRole::Data };
+            cache.insert(id as BlockId, role, &block);
             held.push(Arc::downgrade(&block));
             assert!(cache.get(0, BlockRole::Data).is_some());
         }

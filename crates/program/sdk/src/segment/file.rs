@@ -130,11 +130,22 @@ impl SealedSegment {
         at: BlockPointer,
         role: BlockRole,
     ) -> Result<Arc<Wiped>, ReadFailure> {
-        let Some(cache) = reader.cache else { return self.read(reader, at) };
-        match cache.get(at.id(), role) {
-            Some(block) => Ok(block),
-            None => self.read(reader, at).inspect(|block| cache.insert(at.id(), role, block)),
+        self.look(reader, at, role, Arc::clone)
+    }
+
+    fn look<T>(
+        &self,
+        reader: SegmentReader,
+        at: BlockPointer,
+        role: BlockRole,
+        look: impl Fn(&Arc<Wiped>) -> T,
+    ) -> Result<T, ReadFailure> {
+        if let Some(found) = reader.cache.and_then(|cache| cache.look(at.id(), role, &look)) {
+            return Ok(found);
         }
+        let block = self.read(reader, at)?;
+        reader.cache.iter().for_each(|cache| cache.insert(at.id(), role, &block));
+        Ok(look(&block))
     }
 
     pub fn root(&self, reader: SegmentReader) -> Result<&[u8], ReadFailure> {
@@ -156,12 +167,13 @@ impl SealedSegment {
         if !shards.is_empty() {
             let hash = FilterHash::of(&self.facts.salt, key);
             let shard = BlockPointer::decode(&shards[hash.shard(shards.len())]);
-            if !hash.may_be_in(&self.cached(reader, shard, BlockRole::Filter)?) {
+            if !self.look(reader, shard, BlockRole::Filter, |shard| hash.may_be_in(shard))? {
                 return Ok(None);
             }
         }
-        let index = self.cached(reader, group.pointer, BlockRole::Index)?;
-        let block = IndexBlock::child_for(&index, key).ok_or_else(|| self.damaged())?.pointer;
+        let seek = |index: &Arc<Wiped>| Some(IndexBlock::child_for(index, key)?.pointer);
+        let block = self.look(reader, group.pointer, BlockRole::Index, seek)?;
+        let block = block.ok_or_else(|| self.damaged())?;
         Ok(Some(DataPlace { block, span: BlockPointer::decode(span) }))
     }
 

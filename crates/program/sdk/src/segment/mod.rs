@@ -12,6 +12,7 @@ mod filter;
 mod index;
 mod job;
 mod list;
+mod lookup;
 mod many;
 mod plan;
 mod pointer;

@@ -4,12 +4,12 @@
 //! follow. So every list on the way holds the same state, and a merge needs little room. A restart
 //! forgets that it was a merge, and loses none of its work.
 
-use super::cursor::{PageSource, SortedPage};
+use super::cursor::PageSource;
 use super::file::{RetiredSegment, SealedSegment};
 use super::job::{BuiltSegment, JobId, JobOutput, SegmentJob};
 use super::list;
+use super::lookup::ContentsId;
 use super::plan::{self, RunShares, RunSize};
-use super::reader::{ReadFailure, SegmentReader};
 use super::run::{RunParts, RunWalk, SegmentPart, parts_from};
 use super::sizes::SegmentSizes;
 use super::writer::SegmentWriter;
@@ -36,6 +36,8 @@ struct RunList {
     /// Everything is to be merged into one run, whether or not that is due.
     is_compacting: bool,
     last_job: u64,
+    /// Only a spill changes it, since a merge changes no key's value.
+    contents: ContentsId,
 }
 
 #[derive(Clone)]
@@ -135,13 +137,9 @@ impl Runs {
         sizes.fold((0, 0), |sum, it| (sum.0 + it.entries - it.deletions, sum.1 + it.deletions))
     }
 
-    /// The block that has the newest entry for `key`, from that entry on.
-    pub fn find(
-        &self,
-        reader: SegmentReader,
-        key: &[u8],
-    ) -> Result<Option<SortedPage>, ReadFailure> {
-        self.segments_for(key).find_map(|it| it.find(reader, key).transpose()).transpose()
+    /// None if it has never spilled.
+    pub(super) fn contents(&self) -> Option<ContentsId> {
+        self.0.as_ref().map(|list| list.contents)
     }
 
     /// Those whose keys reach from before `key` to after it, newest first.
@@ -230,6 +228,7 @@ impl Runs {
         let has_spilled = spill.is_some() && is_done;
         if let Some(spill) = spill {
             spill.next_key = rests.pop().flatten().unwrap_or_default();
+            list.contents = ContentsId::default();
         }
         if is_done {
             list.end(job)

@@ -1,14 +1,15 @@
 //! How large the parts of a segment are made. A reader needs none of these.
 
-/// A group has at most this many data blocks, and ends once it has this many blocks' worth of bytes.
-pub(super) const BLOCKS_A_GROUP: usize = 64;
+/// A group has at most this many data blocks, and ends once it has this many blocks' worth of bytes. So its index
+/// has just over 4 KiB, which is hashed faster than less.
+pub(super) const BLOCKS_A_GROUP: usize = 80;
 /// A merge needs room for a segment of each input, so a segment is this small a share of the volume.
 const SEGMENTS_A_VOLUME: u64 = 64;
 
 /// The sizes of segments and their blocks, in bytes. Tests shrink them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct SegmentSizes {
-    /// The most entries that are read to find one, unless that one is larger.
+    /// A block ends once its entries have this much. One that has this much is a block by itself.
     pub block: usize,
     /// A segment is a 64th of the volume, and at least this.
     pub least_segment: usize,

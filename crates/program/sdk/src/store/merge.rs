@@ -80,7 +80,9 @@ impl Unmerged {
         if places.len() <= table.entries / KEYS_A_SEARCH {
             return places.iter().for_each(|place| table.apply(self.entry(place), keeps_deletions));
         }
-        let mut pages = std::mem::take(table).pages.into_pages().peekable();
+        let most = table.entries + places.len();
+        let empty = keeps_deletions.then(|| MemoryTable::with_a_filter(most)).unwrap_or_default();
+        let mut pages = std::mem::replace(table, empty).pages.into_pages().peekable();
         let (mut rest, mut run) = (&places[..], Wiped::default());
         while !rest.is_empty() || pages.peek().is_some() {
             let (mut page, next) = (pages.next(), pages.peek());

@@ -3,6 +3,7 @@
 //! Writes go to the *table*, in memory. A small volume has nothing else. A large one *freezes* its table now
 //! and then, and *spills* the frozen one to a run of [segments](crate::segment).
 
+mod key_filter;
 mod merge;
 mod page;
 mod page_list;
@@ -164,7 +165,8 @@ impl Store {
 
     /// Starts an empty table. From now on deletions are kept, so the next record must have the list of runs.
     pub fn freeze(&mut self) {
-        self.frozen.insert(0, std::mem::take(&mut self.table));
+        let next = MemoryTable::with_a_filter(self.table.entries);
+        self.frozen.insert(0, std::mem::replace(&mut self.table, next));
         self.runs.become_layered();
     }
 

@@ -3,6 +3,7 @@
 //! A clone shares every page, a checkpoint is the pages end to end, and a table
 //! takes little more memory than its data.
 
+use super::key_filter::KeyFilter;
 use super::page::{PAGE_BYTES, StorePage, lead_of, paginate};
 use super::page_list::PageList;
 use crate::format::entry::{self, Entries, KeyChange};
@@ -21,6 +22,8 @@ pub(crate) struct MemoryTable {
     pub(super) deletions: usize,
     pub encoded_bytes: usize,
     recent_pages: RecentPages,
+    /// It has had every key that was counted. Only a table above runs has one.
+    filter: Option<KeyFilter>,
 }
 
 /// Where recent searches ended. They are only guesses, so a write need not amend them.
@@ -34,6 +37,11 @@ impl Clone for RecentPages {
 }
 
 impl MemoryTable {
+    /// An empty one, which will get about so many keys.
+    pub(super) fn with_a_filter(keys: usize) -> Self {
+        Self { filter: Some(KeyFilter::new(keys)), ..Self::default() }
+    }
+
     /// The sum of its keys and values.
     pub(super) fn live_bytes(&self) -> usize {
         self.encoded_bytes - self.entries * entry::HEADER_LEN
@@ -65,12 +73,17 @@ impl MemoryTable {
 
     /// None if it has no entry for `key`, and `Some(None)` if that is a deletion.
     pub(super) fn peek(&self, key: &[u8]) -> Option<Option<&[u8]>> {
-        Some(self.pages.get(self.page_for(key))?.entry(key)?.value)
+        Some(self.page_with(key)?.entry(key)?.value)
     }
 
     /// The page that has an entry for `key`, from that entry on.
     pub(super) fn find(&self, key: &[u8]) -> Option<SortedPage> {
-        self.pages.get(self.page_for(key))?.share_entry(key)
+        self.page_with(key)?.share_entry(key)
+    }
+
+    fn page_with(&self, key: &[u8]) -> Option<&StorePage> {
+        let lacks_it = self.filter.as_ref().is_some_and(|filter| filter.rules_out(key));
+        if lacks_it { None } else { self.pages.get(self.page_for(key)) }
     }
 
     /// A deletion stays as an entry if `keeps_deletions`, to hide what lies beneath the table.
@@ -98,6 +111,7 @@ impl MemoryTable {
     }
 
     fn count(&mut self, entry: KeyChange<'_>) {
+        self.filter.iter().for_each(|filter| filter.add(entry.key));
         self.entries += 1;
         self.deletions += usize::from(entry.value.is_none());
         self.encoded_bytes += entry.encoded_len();
