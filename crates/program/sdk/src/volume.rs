@@ -180,6 +180,12 @@ impl Volume {
         VolumeSnapshot::take(&self.driver)
     }
 
+    /// For the SQLite adapter. If not, the volume stays wholly in memory.
+    #[doc(hidden)]
+    pub fn may_spill(&self) -> bool {
+        self.driver.may_spill
+    }
+
     /// Starts to read the blocks of `keys` into the cache, on other threads. It asks the mesh nothing, and for a
     /// volume that is all in memory it does nothing.
     pub fn prefetch(&self, keys: impl IntoIterator<Item: AsRef<[u8]>>) -> Prefetch {

@@ -20,6 +20,7 @@ pub(crate) use turn::HeldTurn;
 
 use crate::disk::{DiskOp, Lane, News};
 use crate::instance::{BareInstance, Booted, Instance, Launch, Output, Purpose, Ticket};
+use crate::limits::MAX_LIVE;
 use crate::recovery_watch::{HintedGenerations, RecoveryWatch};
 use crate::{Error, Options, check_process};
 use jobs::{JobThreads, LayerChores};
@@ -55,6 +56,7 @@ pub(crate) struct Driver {
     offer: ReadOffer,
     read_aids: OnceLock<Box<ReadAids>>,
     cache_bytes: usize,
+    pub may_spill: bool,
     /// None if the program keeps its own files.
     disk: Option<Box<dyn Disk>>,
     /// None only while this is dropped.
@@ -146,7 +148,7 @@ impl Driver {
         credentials: Credentials,
         disk: Option<Box<dyn Disk>>,
         mut link: impl Link,
-        Options { cache_bytes, .. }: Options,
+        Options { cache_bytes, spills, .. }: Options,
     ) -> Result<Arc<Self>, Error> {
         check_process()?;
         DefaultPlatform::report_opening();
@@ -176,6 +178,7 @@ impl Driver {
                 offer: ReadOffer::default(),
                 read_aids,
                 cache_bytes,
+                may_spill: spills.first_bytes <= MAX_LIVE,
                 has_dropped_write,
                 epoch: AtomicU64::new(0),
                 disk,

@@ -119,8 +119,8 @@ unsafe extern "C" fn open(
     // SAFETY: the context outlives the VFS.
     let hold = unsafe { &*vfs.context }.hold.borrow();
     let side = (!is_main).then(|| match flags & OPEN_MAIN_JOURNAL != 0 && !name.is_null() {
-        true => SideFile::Journal(RollbackJournal::new(hold.volume())),
-        false => SideFile::Temporary(Scratch::new(hold.volume())),
+        true => SideFile::Journal(RollbackJournal::new(hold.scratch_space())),
+        false => SideFile::Temporary(Scratch::new(hold.scratch_space())),
     });
     unsafe { file.write(File::new(vfs.context, side)) };
     if !granted.is_null() {

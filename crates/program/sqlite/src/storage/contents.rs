@@ -15,6 +15,7 @@ use super::shared::SharedDatabase;
 use super::sizes::{BLOCKS_A_PIECE, MAX_DRAFT, SEND_AHEAD_BYTES};
 use super::stamp::{self, WriterStamp};
 use super::stored::{Header, PlacedBlocks, StoredDatabase, StoredPlace};
+use std::ops::Range;
 use std::sync::Arc;
 use tallyguard_sdk::Error;
 
@@ -22,11 +23,20 @@ use tallyguard_sdk::Error;
 const MAX_DATABASE: usize = 512 << 30;
 /// Its key, and its share of the sealing.
 const MOST_BYTES_BESIDE_A_BLOCK: usize = 512;
+/// The bytes of the file by which SQLite tells whether its own cache is still good.
+const VERSION: Range<usize> = 24..40;
 
 /// A write that the volume has taken.
 pub struct SentCommit {
     pub ack: Ack,
     pub bytes: usize,
+}
+
+/// What every transaction reads first. A connection keeps it until the next commit, which halves a lookup's reads.
+pub struct FileStart {
+    commit: u64,
+    header: Header,
+    version: [u8; VERSION.end - VERSION.start],
 }
 
 pub struct FileContents {
@@ -52,10 +62,26 @@ struct FileChanges {
 }
 
 impl FileContents {
-    pub fn newest(shared: &Arc<SharedDatabase>) -> Result<Self, Error> {
-        let (stored, commit) = shared.newest()?;
+    /// It brings `start` up to date.
+    pub fn newest(
+        shared: &Arc<SharedDatabase>,
+        start: &mut Option<FileStart>,
+    ) -> Result<Self, Error> {
+        let (stored, commit) = shared.newest(start.as_ref().map(|it| (it.commit, &it.header)))?;
+        if start.as_ref().is_none_or(|it| it.commit != commit) {
+            let version =
+                stored.with_committed(0, |it| std::array::from_fn(|at| it[VERSION][at]))?;
+            *start = Some(FileStart { commit, header: stored.header.clone(), version });
+        }
         let length = stored.header.length;
         Ok(Self { shared: shared.clone(), stored: Ok(stored), commit, length, changes: None })
+    }
+
+    /// These bytes, if `start` has them.
+    pub fn known<'a>(&self, start: &'a FileStart, offset: u64, length: usize) -> Option<&'a [u8]> {
+        let is_version = (offset, length) == (VERSION.start as u64, VERSION.len());
+        (is_version && self.changes.is_none() && start.commit == self.commit)
+            .then_some(&start.version)
     }
 
     pub fn is_newest(&self) -> bool {
@@ -356,7 +382,7 @@ fn in_own_place<T>(
     take: impl FnOnce(&[u8]) -> T,
 ) -> Result<T, Error> {
     match index < stored.header.blocks {
-        true => stored.with_block(stored.place_of(index)?, take),
+        true => stored.with_own(index, take),
         false => Ok(take(&[0; BLOCK])),
     }
 }

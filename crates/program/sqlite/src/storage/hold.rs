@@ -1,9 +1,10 @@
 //! One connection's hold on a database: its snapshot, its write lock, and what its call has sent.
 
-use super::contents::FileContents;
+use super::contents::{FileContents, FileStart};
 use super::namespace::Namespace;
 use super::outbox::Ack;
 use super::provenance::{Known, Provenance, ReviewProgress};
+use super::scratch::ScratchSpace;
 use super::shared::SharedDatabase;
 use super::stamp::WriterStamp;
 use crate::patience::Patience;
@@ -18,11 +19,12 @@ const MAX_UNACKED_BYTES: usize = 8 << 20;
 
 pub struct Hold {
     /// Keeps a second namespace from removing what this connection has sent ahead.
-    _namespace: Arc<Namespace>,
+    namespace: Arc<Namespace>,
     shared: Arc<SharedDatabase>,
     patience: Arc<Patience>,
     /// For as long as SQLite has any lock.
     contents: Option<FileContents>,
+    start: Option<FileStart>,
     /// SQLite asks for it, but only [`Self::release`] gives it up.
     write_lock: Option<GrantedTurn>,
     /// Whether SQLite has a write transaction.
@@ -57,9 +59,10 @@ impl Hold {
         let namespace = Namespace::of(volume)?;
         Ok(Self {
             shared: namespace.open(name)?,
-            _namespace: namespace,
+            namespace,
             patience,
             contents: None,
+            start: None,
             write_lock: None,
             is_writing: false,
             generation: None,
@@ -132,7 +135,8 @@ impl Hold {
             if expects_write {
                 self.take_write_lock()?;
             }
-            let contents = FileContents::newest(&self.shared).map_err(LockRefusal::Volume)?;
+            let contents =
+                FileContents::newest(&self.shared, &mut self.start).map_err(LockRefusal::Volume)?;
             if self.generation.is_some() && !self.is_reviewed() {
                 return Err(LockRefusal::Outdated);
             }
@@ -163,18 +167,23 @@ impl Hold {
         let Some(contents) = &self.contents else {
             // With no lock SQLite reads only the header, as it opens. A failure is left for the
             // first statement to meet, since that has a gate.
-            let _ = FileContents::newest(&self.shared).and_then(|it| it.read(offset, buffer));
+            let _ = FileContents::newest(&self.shared, &mut None)
+                .and_then(|it| it.read(offset, buffer));
             return Ok(());
         };
-        contents.read(offset, buffer)
+        match self.start.as_ref().and_then(|start| contents.known(start, offset, buffer.len())) {
+            Some(bytes) => buffer.copy_from_slice(bytes),
+            None => contents.read(offset, buffer)?,
+        }
+        Ok(())
     }
 
     pub fn contents(&self) -> Option<&FileContents> {
         self.contents.as_ref()
     }
 
-    pub fn volume(&self) -> &Volume {
-        &self.shared.volume
+    pub fn scratch_space(&self) -> &ScratchSpace {
+        &self.namespace.scratch
     }
 
     pub fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<(), Error> {

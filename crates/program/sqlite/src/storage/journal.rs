@@ -4,9 +4,9 @@
 //! commit, so the journal only notes where those bytes are. Deleting a table then takes neither memory nor room.
 
 use super::contents::FileContents;
-use super::scratch::Scratch;
+use super::scratch::{Scratch, ScratchSpace};
 use super::sizes::KEPT_JOURNAL_BYTES;
-use tallyguard_sdk::{Error, Volume};
+use tallyguard_sdk::Error;
 
 const SMALLEST_PAGE: usize = 512;
 
@@ -22,8 +22,8 @@ pub struct RollbackJournal {
 }
 
 impl RollbackJournal {
-    pub fn new(volume: &Volume) -> Self {
-        Self { packed: Scratch::new(volume), holes: Vec::new(), page_size: 0, number: None }
+    pub fn new(space: &ScratchSpace) -> Self {
+        Self { packed: Scratch::new(space), holes: Vec::new(), page_size: 0, number: None }
     }
 
     pub fn length(&self) -> u64 {

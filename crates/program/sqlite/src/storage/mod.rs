@@ -10,6 +10,7 @@ mod journal;
 mod namespace;
 mod outbox;
 mod provenance;
+mod read_ahead;
 mod scratch;
 mod shared;
 mod sizes;

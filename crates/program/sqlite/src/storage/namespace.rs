@@ -1,6 +1,7 @@
 //! The databases of one volume: which exist, and which are open.
 
 use super::outbox::Outbox;
+use super::scratch::ScratchSpace;
 use super::shared::SharedDatabase;
 use super::stored::{DatabaseKeys, with_strays};
 use crate::mutex::lock;
@@ -15,6 +16,7 @@ static NAMESPACES: Mutex<Vec<Weak<Namespace>>> = Mutex::new(Vec::new());
 
 pub struct Namespace {
     volume: Volume,
+    pub scratch: ScratchSpace,
     open: Mutex<HashMap<Vec<u8>, Weak<SharedDatabase>>>,
 }
 
@@ -26,7 +28,11 @@ impl Namespace {
         if let Some(found) = all.iter().filter_map(Weak::upgrade).find(|it| it.volume == *volume) {
             return Ok(found);
         }
-        let new = Arc::new(Self { volume: volume.clone(), open: Mutex::default() });
+        let new = Arc::new(Self {
+            volume: volume.clone(),
+            scratch: ScratchSpace::new(volume),
+            open: Mutex::default(),
+        });
         // No transaction is open, so these are what an earlier launch had sent ahead when it died.
         for keys in volume.read_unconfirmed(with_strays).flatten().unwrap_or_default() {
             // Later writes are ordered after it. If it fails, that database's next writer tries again.

@@ -15,6 +15,8 @@ const MOST_BYTES_IN_FLIGHT: usize = MAX_BACKLOG / 4;
 const TIGHT_ROOM: usize = 4 * MAX_BACKLOG;
 /// How many ticks such a write waits for merges to free room.
 const MOST_TRIES: usize = 600;
+const BESIDE_THE_OLD_PAGES: &str = "deletion is too large for the room on the disk, so delete fewer rows at a \
+    time: with its new pages beside the old ones, the volume";
 
 pub type Ack = Pending<()>;
 
@@ -73,13 +75,21 @@ impl Outbox {
 
     /// An error means that the volume did not take it. `meanwhile` runs under the volume's lock.
     pub fn write(&self, write: StoredWrite, meanwhile: impl FnMut()) -> Result<Ack, Error> {
-        match self.has_sent {
-            true => self.write_once_there_is_room(write, meanwhile),
-            false => self.write_now(write, meanwhile),
+        if !self.has_sent && !write.is_deletion {
+            return self.write_now(write, meanwhile);
         }
+        // Whoever is deleting would not expect to hear that the volume has grown.
+        let is_deletion = write.is_deletion;
+        self.write_once_there_is_room(write, meanwhile).map_err(|error| match error {
+            Error::TooLarge { found, limit, .. } if is_deletion => {
+                Error::TooLarge { what: BESIDE_THE_OLD_PAGES, found, limit }
+            }
+            error => error,
+        })
     }
 
-    /// A transaction of many writes outruns the merges on a tight disk, and would again if it were repeated.
+    /// A transaction of many writes outruns the merges on a tight disk, and would again if it were repeated. And a
+    /// deletion must learn whether it can ever fit, since it is the only way out of a full disk.
     fn write_once_there_is_room(
         &self,
         write: StoredWrite,

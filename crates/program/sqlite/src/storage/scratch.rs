@@ -2,28 +2,47 @@
 //!
 //! No journal needs to outlive its connection, since a commit reaches the volume whole or not at all.
 //!
-//! They live in memory. In a volume that has outgrown memory, a large one overflows into the volume, as the
-//! strays of a database that does not exist. So a launch removes those that a crash has left.
+//! They live in memory, of which they share a bounded amount. A large one overflows into the volume, as the strays
+//! of a database that does not exist. So a launch removes those that a crash has left.
 
 use super::block::{BLOCK, PlainBlock, blocks_in, pieces};
 use super::outbox::{Outbox, StoredWrite};
-use super::sizes::{BLOCKS_A_PIECE, SCRATCH_BYTES};
-use super::stored::{DatabaseKeys, Header, StoredDatabase, StoredPlace};
+use super::read_ahead::ReadAhead;
+use super::sizes::{ALL_SCRATCH_BYTES, BLOCKS_A_PIECE, SCRATCH_BYTES};
+use super::stored::{DatabaseKeys, Header, StoredPlace};
+use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use tallyguard_sdk::{Error, Volume};
 
-/// The most that it holds in memory.
-const MAX_IN_MEMORY: usize = 1 << 30;
+/// A file may always have this much: in the volume, or in memory if the volume never spills.
+const LEAST_LIMIT: usize = 1 << 30;
 /// Enough to sort or copy all of the volume's data, and a bound on a runaway query.
 const MOST_TIMES_THE_VOLUME: usize = 4;
+/// A file may hold this much in memory whatever the others do, so that a large sort fails no small statement.
+const OWN_BYTES: usize = SCRATCH_BYTES / 8;
+/// SQLite's sorter merges 16 parts of a file at a time.
+const READERS: usize = 18;
+const WITH_NO_ROOM: &str = "temporary data, for which the volume's disk has no room,";
+
+/// What the temporary files of one volume share.
+#[derive(Clone)]
+pub struct ScratchSpace {
+    volume: Volume,
+    /// The bytes that they hold in memory.
+    held: Arc<AtomicUsize>,
+}
 
 pub struct Scratch {
-    volume: Volume,
+    space: ScratchSpace,
     /// These hide any that have overflowed.
     blocks: BTreeMap<u64, PlainBlock>,
+    /// Its part of what the space holds.
+    counted: usize,
     length: u64,
-    /// How many blocks it holds when it next tries to overflow.
+    /// How many bytes it holds when it next tries to overflow.
     next_try: usize,
     overflow: Option<Box<ScratchOverflow>>,
 }
@@ -35,12 +54,19 @@ struct ScratchOverflow {
     end: u64,
     /// The most that the file may take in the volume.
     limit: usize,
+    ahead: RefCell<ReadAhead<READERS>>,
+}
+
+impl ScratchSpace {
+    pub fn new(volume: &Volume) -> Self {
+        Self { volume: volume.clone(), held: Arc::default() }
+    }
 }
 
 impl Scratch {
-    pub fn new(volume: &Volume) -> Self {
-        let (blocks, next_try) = (BTreeMap::new(), SCRATCH_BYTES / BLOCK);
-        Self { volume: volume.clone(), blocks, length: 0, next_try, overflow: None }
+    pub fn new(space: &ScratchSpace) -> Self {
+        let (space, blocks, next_try) = (space.clone(), BTreeMap::new(), SCRATCH_BYTES);
+        Self { space, blocks, counted: 0, length: 0, next_try, overflow: None }
     }
 
     pub fn length(&self) -> u64 {
@@ -61,11 +87,19 @@ impl Scratch {
     }
 
     fn with_overflowed<T>(&self, index: u64, take: impl FnOnce(&[u8]) -> T) -> Result<T, Error> {
-        match self.overflow.as_ref().filter(|overflow| index < overflow.end) {
-            Some(it) => StoredDatabase::newest(&self.volume, &it.outbox.keys)?
-                .with_block(StoredPlace::First(index), take),
-            None => Ok(take(&[0; BLOCK])),
-        }
+        let Some(overflow) = self.overflow.as_ref().filter(|overflow| index < overflow.end) else {
+            return Ok(take(&[0; BLOCK]));
+        };
+        // A temporary table can stay open for days, so it keeps no snapshot.
+        let fetch = |indexes: Range<u64>| {
+            let places = indexes.map(|index| Ok(StoredPlace::First(index)));
+            overflow.outbox.keys.get_many(&self.space.volume.snapshot()?, places)
+        };
+        let held = overflow.ahead.borrow_mut().get(index, overflow.end, fetch);
+        let alone =
+            || overflow.outbox.keys.get(&self.space.volume.snapshot()?, StoredPlace::First(index));
+        let block = held.map_or_else(alone, Ok)?;
+        Ok(take(block.as_deref().unwrap_or(&[0; BLOCK])))
     }
 
     pub fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<(), Error> {
@@ -82,27 +116,42 @@ impl Scratch {
                 self.blocks.insert(piece.index, block);
             }
         }
-        if self.blocks.len() > self.next_try {
-            self.overflow_if_it_can()?;
-            self.next_try = self.blocks.len() + SCRATCH_BYTES / BLOCK;
+        let (all, own) = (self.count(), self.counted);
+        if !self.space.volume.may_spill() {
+            return check_limit("temporary file", own, LEAST_LIMIT);
         }
-        match self.blocks.len() * BLOCK {
-            ..=MAX_IN_MEMORY => Ok(()),
-            found => Err(Error::TooLarge { what: "temporary file", found, limit: MAX_IN_MEMORY }),
+        let must = all > ALL_SCRATCH_BYTES && own > OWN_BYTES;
+        if must || own > self.next_try {
+            self.overflow_if_it_can(must)?;
+            self.count();
+            self.next_try = self.counted + SCRATCH_BYTES;
+        }
+        match must && !self.blocks.is_empty() {
+            true => check_limit(WITH_NO_ROOM, all, ALL_SCRATCH_BYTES),
+            false => Ok(()),
         }
     }
 
-    /// A write that fills the disk would end the instance, though the program may only have asked to read.
-    fn overflow_if_it_can(&mut self) -> Result<(), Error> {
-        let Some(usage) = self.volume.snapshot()?.usage_if_large()? else { return Ok(()) };
-        let limit =
-            self.overflow.as_ref().map_or(MOST_TIMES_THE_VOLUME * usage.bytes, |it| it.limit);
-        if self.length > limit as u64 || self.volume.room_on_disk()? < 2 * self.blocks.len() * BLOCK
-        {
+    /// Brings its part up to date, and returns what all the files hold.
+    fn count(&mut self) -> usize {
+        let own = self.blocks.len() * BLOCK;
+        let change = own.wrapping_sub(std::mem::replace(&mut self.counted, own));
+        self.space.held.fetch_add(change, Relaxed).wrapping_add(change)
+    }
+
+    /// Unless it `must`, it does not make a small volume a large one, which that would stay for ever.
+    fn overflow_if_it_can(&mut self, must: bool) -> Result<(), Error> {
+        let volume = &self.space.volume;
+        let usage = volume.snapshot()?.usage_if_large()?;
+        // A write that fills the disk would end the instance, though the program may only have asked to read.
+        let room = if usage.is_some() { 2 } else { 3 } * self.counted;
+        if usage.is_none() && !must || volume.room_on_disk()? < room {
             return Ok(());
         }
-        let overflow =
-            self.overflow.get_or_insert_with(|| ScratchOverflow::new(&self.volume, limit));
+        let limit = LEAST_LIMIT.max(usage.map_or(0, |it| MOST_TIMES_THE_VOLUME * it.bytes));
+        let overflow = self.overflow.get_or_insert_with(|| ScratchOverflow::new(volume, limit));
+        check_limit("temporary file", self.length as usize, overflow.limit)?;
+        overflow.ahead.take();
         // What was cut off would show again.
         let (cut, end) = (overflow.end..overflow.header.blocks, blocks_in(self.length));
         let zeros = cut.filter(|index| *index < end && !self.blocks.contains_key(index));
@@ -134,11 +183,22 @@ impl Scratch {
                 &[0; BLOCK][..(self.length.min(end * BLOCK as u64) - length) as usize],
             )?;
             self.blocks.split_off(&end);
+            self.count();
             self.overflow.iter_mut().for_each(|overflow| overflow.end = overflow.end.min(end));
         }
         self.length = length;
         Ok(())
     }
+}
+
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        self.space.held.fetch_sub(self.counted, Relaxed);
+    }
+}
+
+fn check_limit(what: &'static str, found: usize, limit: usize) -> Result<(), Error> {
+    if found > limit { Err(Error::TooLarge { what, found, limit }) } else { Ok(()) }
 }
 
 impl ScratchOverflow {
@@ -148,7 +208,13 @@ impl ScratchOverflow {
         let name =
             format!("tallyguard:temporary-{}-{}", volume.epoch(), LAST.fetch_add(1, Relaxed));
         let outbox = Outbox::new(volume, &DatabaseKeys::new(name.as_bytes()));
-        Box::new(Self { outbox, header: Header::default(), end: 0, limit })
+        Box::new(Self {
+            outbox,
+            header: Header::default(),
+            end: 0,
+            limit,
+            ahead: RefCell::default(),
+        })
     }
 }
 

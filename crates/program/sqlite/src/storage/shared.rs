@@ -4,7 +4,7 @@
 
 use super::provenance::{Known, Provenance};
 use super::stamp::WriterStamp;
-use super::stored::{DatabaseKeys, StoredDatabase};
+use super::stored::{DatabaseKeys, Header, StoredDatabase};
 use crate::queue::TurnQueue;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -34,19 +34,21 @@ impl SharedDatabase {
         self.commits.fetch_add(1, SeqCst) + 1
     }
 
-    /// The newest state, with the number of its last commit.
-    pub fn newest(&self) -> Result<(StoredDatabase, u64), Error> {
+    /// The newest state, with the number of its last commit. `known` saves reading its header, if that is of the same
+    /// commit. Only what describes strays can have changed since, which a writer reads again.
+    pub fn newest(&self, known: Option<(u64, &Header)>) -> Result<(StoredDatabase, u64), Error> {
         loop {
             let (before, snapshot) = (self.commits(), self.volume.snapshot()?);
             if self.commits() == before {
-                return Ok((StoredDatabase::in_snapshot(snapshot, &self.keys)?, before));
+                let header = known.filter(|(commit, _)| *commit == before).map(|it| it.1.clone());
+                return Ok((StoredDatabase::in_snapshot(snapshot, &self.keys, header)?, before));
             }
         }
     }
 
     /// Reads it from the file, the first time.
     pub fn stamp(&self, known: &mut Known) -> Result<WriterStamp, Error> {
-        let read = || self.newest()?.0.with_committed(0, WriterStamp::of);
+        let read = || self.newest(None)?.0.with_committed(0, WriterStamp::of);
         let stamp = known.stamp.map_or_else(read, Ok)?;
         Ok(*known.stamp.insert(stamp))
     }

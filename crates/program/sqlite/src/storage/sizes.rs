@@ -22,3 +22,7 @@ pub const BLOCKS_A_MAP: u64 = or_in_tests(8 * BLOCK, 64) as u64;
 pub const SCRATCH_BYTES: usize = or_in_tests(16 << 20, 32 << 10);
 /// A journal keeps its first pages, which is faster than finding them again.
 pub const KEPT_JOURNAL_BYTES: u64 = or_in_tests(1 << 20, 10 << 10) as u64;
+/// What all of a volume's temporary files hold in memory together.
+pub const ALL_SCRATCH_BYTES: usize = or_in_tests(96 << 20, 2 << 20);
+/// How many blocks are read together, for a reader that goes in order.
+pub const MOST_BLOCKS_AHEAD: u64 = or_in_tests(256, 12) as u64;

@@ -18,12 +18,15 @@
 
 use super::block::{BLOCK, PlainBlock, blocks_in};
 use super::block_set::has_bit;
+use super::read_ahead::ReadAhead;
 use super::sizes::BLOCKS_A_MAP;
 use std::cell::RefCell;
 use std::ops::Range;
 use tallyguard_sdk::{Error, KeyRange, SharedValue, Transaction, View, Volume, VolumeSnapshot};
 
 const PREFIX: &[u8] = b"sqlite/";
+/// As many tables, indexes and long values as one statement is likely to go through in order.
+const READERS: usize = 4;
 const VERSION: u8 = 1;
 const VERSION_WITH_FILLED: u8 = 2;
 const VERSION_WITH_MAPS: u8 = 3;
@@ -146,6 +149,24 @@ impl DatabaseKeys {
         [&self.of_header, mark, &index_bytes(number)].concat()
     }
 
+    pub fn get(
+        &self,
+        snapshot: &VolumeSnapshot,
+        place: StoredPlace,
+    ) -> Result<Option<SharedValue>, Error> {
+        whole(snapshot.get(&self.of(place))?)
+    }
+
+    pub fn get_many(
+        &self,
+        snapshot: &VolumeSnapshot,
+        places: impl Iterator<Item = Result<StoredPlace, Error>>,
+    ) -> Result<Vec<Option<SharedValue>>, Error> {
+        let keys = places.map(|place| Ok(self.of(place?))).collect::<Result<Vec<_>, Error>>()?;
+        let blocks = snapshot.get_many(&Vec::from_iter(keys.iter().map(Vec::as_slice)))?;
+        blocks.into_iter().map(whole).collect()
+    }
+
     pub fn header(&self, view: &View<'_>) -> Result<Header, Error> {
         decode_header(view.try_get(&self.of_header)?)
     }
@@ -182,23 +203,37 @@ pub struct StoredDatabase {
     pub header: Header,
     /// The last that was needed, with its number.
     map: RefCell<Option<(u64, Option<SharedValue>)>>,
+    ahead: RefCell<ReadAhead<READERS>>,
 }
 
 impl StoredDatabase {
     pub fn newest(volume: &Volume, keys: &DatabaseKeys) -> Result<Self, Error> {
-        Self::in_snapshot(volume.snapshot()?, keys)
+        Self::in_snapshot(volume.snapshot()?, keys, None)
     }
 
-    pub fn in_snapshot(snapshot: VolumeSnapshot, keys: &DatabaseKeys) -> Result<Self, Error> {
-        let header = decode_header(snapshot.get(&keys.of_header)?.as_deref())?;
-        Ok(Self { keys: keys.clone(), snapshot, header, map: RefCell::default() })
+    pub fn in_snapshot(
+        snapshot: VolumeSnapshot,
+        keys: &DatabaseKeys,
+        header: Option<Header>,
+    ) -> Result<Self, Error> {
+        let read = || decode_header(snapshot.get(&keys.of_header)?.as_deref());
+        let header = header.map_or_else(read, Ok)?;
+        let (map, ahead) = Default::default();
+        Ok(Self { keys: keys.clone(), snapshot, header, map, ahead })
     }
 
     fn get(&self, place: StoredPlace) -> Result<Option<SharedValue>, Error> {
-        match self.snapshot.get(&self.keys.of(place))? {
-            Some(block) if block.len() != BLOCK => Err(unreadable()),
-            block => Ok(block),
-        }
+        self.keys.get(&self.snapshot, place)
+    }
+
+    /// A block from where the maps say that it is.
+    pub fn with_own<T>(&self, index: u64, take: impl FnOnce(&[u8]) -> T) -> Result<T, Error> {
+        let fetch = |indexes: Range<u64>| {
+            self.keys.get_many(&self.snapshot, indexes.map(|index| self.place_of(index)))
+        };
+        let held = self.ahead.borrow_mut().get(index, self.header.blocks, fetch);
+        let block = held.map_or_else(|| self.get(self.place_of(index)?), Ok)?;
+        Ok(take(block.as_deref().unwrap_or(&[0; BLOCK])))
     }
 
     pub fn with_block<T>(
@@ -226,7 +261,7 @@ impl StoredDatabase {
     /// A block of the committed file, which has zeros past its end.
     pub fn with_committed<T>(&self, index: u64, take: impl FnOnce(&[u8]) -> T) -> Result<T, Error> {
         match self.header.has_committed(index) {
-            true => self.with_block(self.place_of(index)?, take),
+            true => self.with_own(index, take),
             false => Ok(take(&[0; BLOCK])),
         }
     }
@@ -246,6 +281,13 @@ pub fn with_strays(view: &View<'_>) -> Result<Vec<DatabaseKeys>, Error> {
             found.push(DatabaseKeys { of_header: key.into() });
         }
         start = [&key[..end], &[1]].concat();
+    }
+}
+
+fn whole(block: Option<SharedValue>) -> Result<Option<SharedValue>, Error> {
+    match block {
+        Some(block) if block.len() != BLOCK => Err(unreadable()),
+        block => Ok(block),
     }
 }
 

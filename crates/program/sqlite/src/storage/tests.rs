@@ -216,3 +216,109 @@ fn a_large_transaction_waits_while_the_volume_makes_room() {
     db.execute_batch("UPDATE t SET v = upper(v)").unwrap();
     assert_eq!(contents(&db), "1:900130.0");
 }
+
+const BIG_SORT: &str = "WITH RECURSIVE n (k) AS (SELECT 1 UNION ALL SELECT k + 1 FROM n LIMIT 4000)
+    SELECT sum(k) FROM (SELECT k, printf('%.1000c', 'a') AS v FROM n ORDER BY k * 7919 % 4001, v LIMIT 4000)";
+
+fn sort(volume: &Volume) -> crate::Result<i64> {
+    let db = open(volume, "db")?;
+    db.execute_batch(SMALL_CACHE)?;
+    db.query_one(BIG_SORT, [], |row| row.get(0))
+}
+
+#[test]
+fn a_sort_that_outgrows_its_memory_goes_to_the_volume_or_is_refused_for_want_of_room() {
+    let timeout = std::time::Duration::from_secs(600);
+    let never = SpillLimits::NEVER;
+    for (spills, room, is_stored) in [
+        (SpillLimits::DEFAULT, u64::MAX, true),
+        (SpillLimits::DEFAULT, 0, false),
+        (never, 0, false),
+    ] {
+        let (mesh, disk) =
+            (MemoryMesh::new(1), ClaimedRoom(Default::default(), Arc::new(room.into())));
+        let options = Options { timeout, spills, ..Options::default() };
+        let volume = blocking::Volume::open(mesh.launch("v"), disk, mesh.link(), options).unwrap();
+        // It keeps the files' shared count alive.
+        let _db = open(volume.pipelined(), "db").unwrap();
+        for _ in 0..2 {
+            match sort(volume.pipelined()) {
+                Ok(sum) => assert!(sum == 4000 * 4001 / 2 && (is_stored || spills == never)),
+                Err(error) => {
+                    assert!(!is_stored && error.to_string().contains("no room"), "{error}")
+                }
+            }
+        }
+        assert_eq!(volume.scan("").unwrap(), []);
+        assert_eq!(volume.put("", "").unwrap() > volume.epoch() + 1, is_stored);
+    }
+}
+
+#[test]
+fn a_deletion_that_a_full_disk_cannot_hold_is_told_so_and_smaller_ones_work() {
+    let Rig { mesh, disk, volume, db } = Rig::launch(MemoryMesh::new(1), MemoryDisk::default());
+    let fill = "CREATE TABLE t AS WITH RECURSIVE n (k) AS (SELECT 1 UNION ALL SELECT k + 1 FROM n LIMIT 2000)
+        SELECT k, printf('%.300c', 'a') AS v FROM n";
+    db.execute_batch(fill).unwrap();
+    volume.close().wait().unwrap();
+    // A deletion of up to 16 KiB is then always taken.
+    let (timeout, spills) = (std::time::Duration::from_secs(600), SpillLimits::scaled_to(2 << 20));
+    let options = Options { timeout, spills, ..Options::default() };
+    let disk = ClaimedRoom(disk, Arc::default());
+    let volume = blocking::Volume::open(mesh.launch("v"), disk, mesh.link(), options).unwrap();
+    let db = open(volume.pipelined(), "db").unwrap();
+    // The first is one write, and the second many.
+    for rows in [80, 2000] {
+        let refusal = db.execute_batch(&format!("DELETE FROM t WHERE k % 2 = 0 AND k <= {rows}"));
+        let refusal = refusal.unwrap_err().to_string();
+        assert!(refusal.contains("delete fewer rows"), "{refusal}");
+    }
+    db.execute_batch("DELETE FROM t WHERE k = 2").unwrap();
+    assert_eq!(db.query_one("SELECT count(*) FROM t", [], |row| row.get(0)), Ok(1999));
+}
+
+#[test]
+fn a_scan_reads_many_pages_at_a_time_and_needs_none_that_it_does_not_show() {
+    let Rig { mesh, disk, volume, db } = Rig::launch(MemoryMesh::new(1), MemoryDisk::default());
+    let fill = "CREATE TABLE t AS WITH RECURSIVE n (k) AS (SELECT 1 UNION ALL SELECT k + 1 FROM n LIMIT 600)
+        SELECT k, printf('%.3000c', 'a') AS v FROM n";
+    db.execute_batch(fill).unwrap();
+    let expected = contents(&db);
+    volume.close().wait().unwrap();
+    let [alone, together] = [true, false].map(|fails_spans| {
+        let (reads, timeout) = (Arc::default(), std::time::Duration::from_secs(600));
+        let disk = CountedReads(disk.clone(), Arc::clone(&reads), fails_spans);
+        let options = Options { timeout, ..Options::default() };
+        let volume = blocking::Volume::open(mesh.launch("v"), disk, mesh.link(), options).unwrap();
+        let db = open(volume.pipelined(), "db").unwrap();
+        db.execute_batch("SELECT 1 FROM t WHERE rowid = 1").unwrap();
+        reads.store(1, SeqCst);
+        assert_eq!(contents(&db), expected);
+        reads.load(SeqCst)
+    });
+    assert!(alone > 500 && together < alone / 2, "{alone} {together}");
+}
+
+/// Once the count is above 0, it may fail every read of several pages.
+struct CountedReads(MemoryDisk, Arc<AtomicU64>, bool);
+
+impl Disk for CountedReads {
+    fn submit(&self, op: DiskOp, done: Completion) {
+        self.0.submit(op, done);
+    }
+
+    fn read_block(
+        &self,
+        file: FileName,
+        at: u32,
+        length: u32,
+        hash: Hash,
+    ) -> std::io::Result<Vec<u8>> {
+        let is_counting =
+            self.1.fetch_update(SeqCst, SeqCst, |it| (it > 0).then(|| it + 1)).is_ok();
+        if is_counting && self.2 && length > 8000 {
+            return Err(std::io::ErrorKind::Other.into());
+        }
+        self.0.read_block(file, at, length, hash)
+    }
+}
