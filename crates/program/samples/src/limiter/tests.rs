@@ -4,7 +4,7 @@ use std::pin::Pin;
 use std::task::{Context, Waker};
 use tallyguard_adversary::net::{TimeRelay, TimeTrick};
 use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
-use tallyguard_sdk::{Code, Options, SpillLimits};
+use tallyguard_sdk::{Code, Completion, Disk, DiskOp, FileName, Options, SpillLimits};
 use tallyguard_time::{Clock, TimeServers};
 
 fn account(attempts: u32, remaining: u32) -> Account {
@@ -201,4 +201,59 @@ fn a_deleted_account_is_not_saved_again_by_the_verdict_on_an_earlier_guess() {
     // This charge stores every verdict that is still in memory.
     block_on(limiter.guess("b", "0")).unwrap();
     assert_eq!(mesh.open("pins", &disk).unwrap().get("account/a"), Ok(None));
+}
+
+/// It notes which blocks are read, as a host can.
+struct WatchedDisk(MemoryDisk, Arc<Mutex<Vec<Hash>>>);
+
+impl Disk for WatchedDisk {
+    fn submit(&self, op: DiskOp, done: Completion) {
+        self.0.submit(op, done);
+    }
+
+    fn read_block(
+        &self,
+        file: FileName,
+        offset: u32,
+        length: u32,
+        hash: Hash,
+    ) -> std::io::Result<Vec<u8>> {
+        if std::thread::current().name() != Some("volume-merge") {
+            lock(&self.1).push(hash);
+        }
+        self.0.read_block(file, offset, length, hash)
+    }
+}
+
+#[test]
+fn until_its_charge_is_acked_a_right_guess_reads_the_same_blocks_as_a_wrong_one() {
+    let (mesh, disk) = (MemoryMesh::new(0), MemoryDisk::default());
+    let open = |disk, table_bytes| {
+        let (timeout, spills) = (Duration::from_secs(600), SpillLimits::scaled_to(table_bytes));
+        let options = Options { timeout, spills, ..Options::default() };
+        block_on(Volume::open(mesh.launch("pins"), disk, mesh.link(), options)).unwrap()
+    };
+    let first = open(WatchedDisk(disk.clone(), Arc::default()), 8 << 10);
+    for name in 0..600 {
+        first.transact(|tx| account(9, 9).save(tx, &name.to_string())).wait().unwrap();
+    }
+    first.close().wait().unwrap();
+    let head = mesh.cell().volumes.clone();
+    let [right, wrong] = ["1234", "0000"].map(|pin| {
+        let reads = Arc::default();
+        mesh.cell().volumes = head.clone();
+        let volume = open(WatchedDisk(disk.snapshot(), Arc::clone(&reads)), 1 << 20);
+        let limiter = Arc::new(PinLimiter::new(volume, None));
+        let silent_mesh = mesh.cell();
+        let request = Request::Guess { account: "7".into(), pin: pin.into() };
+        limiter.volume.prefetch(request.key()).wait();
+        let mut answer = limiter.answer(request).fields;
+        assert!(answer.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+        let reads = lock(&reads).clone();
+        drop(silent_mesh);
+        assert_eq!(block_on(answer).unwrap()["verdict"] == "right", pin == "1234");
+        limiter.volume.clone().close().wait().unwrap();
+        reads
+    });
+    assert!(!right.is_empty() && right == wrong);
 }
