@@ -13,7 +13,7 @@ of its rows first: the first of 1.5 million took 412 ms, and they took 486 MiB.
 | A transaction that is larger than a write | An undo log in the volume; a run of its own, listed at the commit; **two places for each block, and a map that the commit flips** | An undo log reads and writes every old block, and a rollback needs room. A run of its own would make the list of runs change the contents, and must wait for a spill. Two places write each block once, and a rollback only deletes. A map takes a bit a block. |
 | Readers | Copy what each commit replaces; **a snapshot of the volume** | A commit then reads nothing. The snapshot is wiped when the instance ends, though its connection stays open. |
 | The rollback journal | Overflow into the volume; **refer to the committed page** | That page stays readable until the commit. Dropping a table on a full disk would otherwise need the table's size in room. The bytes are compared first, so nothing rests on the journal's layout. |
-| Temporary files | Always overflow; **overflow only in a volume that has spilled, and has room** | A sort would otherwise make a small volume a large one for ever, or fill a disk for a query that only reads. |
+| Temporary files | Always overflow; **overflow early only in a volume that has spilled, and in any once they hold 96 MiB together** | A small sort would otherwise make a small volume a large one for ever. At first a file could stay in memory up to 1 GiB, which was [Z167](bugs/Z167-large-sql-on-a-full-disk.md). |
 | Cursors | Let statements interleave, as SQLite does; a thread for each cursor; **pause, and run to the end at the connection's next call** | An open statement would keep the next on its old snapshot, which may lack an acked commit. With the pause, the rows are exactly those of a whole result, and no statement is open across another. The price is memory if the connection is used meanwhile. |
 | Confirming later rows | A round trip for each batch; **none** | They come from the snapshot that the first batch confirmed. Errors still pass the gate. |
 

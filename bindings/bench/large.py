@@ -3,8 +3,8 @@
 Files go under TMPDIR, which must be on the disk that is to be measured. Every answer is checked.
 
 A worker runs as an enclave. It prints its process id, and then answers each line
-`COMMAND PLACE COUNT LENGTH MILLISECONDS REST` with its records and its nanoseconds. PLACE is `keys`,
-`sealed`, or the path of a plain database. That has COUNT records, with values of LENGTH bytes.
+`COMMAND PLACE COUNT LENGTH MILLISECONDS REST` with its records and its nanoseconds. PLACE is
+`keys`, `sealed`, or the path of a plain database. That has COUNT records of LENGTH bytes.
 
     load   adds records in order, from the key REST on, and waits for each MiB of them
     get    reads one key at a time, by Zipf's law, with the seed REST
@@ -119,7 +119,9 @@ class Trial:
                 chosen = keys[: total // 20] if cell == "get" else keys if cell else []
                 calls = [self.request(key, cell == "load") for key in chosen]
                 lines, start = [json.dumps(request) for request, _ in calls], perf_counter()
-                answers = list(map(program.ask, lines) if cell == "get" else exchange(program, lines))
+                answers = list(
+                    map(program.ask, lines) if cell == "get" else exchange(program, lines)
+                )
                 rate = rounded(len(calls) / (perf_counter() - start))
                 for answer, (_, fields) in zip(map(json.loads, answers), calls, strict=True):
                     assert answer["ok"] and answer | fields == answer, answer
