@@ -4,6 +4,7 @@
 //! it is evicted and its last reader has let it go.
 
 use super::pointer::BlockId;
+use super::spans::RecentSpans;
 use crate::wiped::Wiped;
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
@@ -17,8 +18,10 @@ const SPINS: usize = 400;
 const BYTES_BESIDE_A_BLOCK: usize = 192;
 /// Answers take at most one of so many shares of a full cache. More would add few hits, and crowd out indexes.
 const SHARES_FOR_ANSWERS: usize = 4;
+const SHARES_FOR_SPANS: usize = 16;
 
 pub(crate) struct BlockCache {
+    pub(super) spans: RecentSpans,
     shards: [RwLock<CacheShard>; SHARDS],
     /// It is seeded, so nobody can choose keys whose answers displace each other.
     hasher: foldhash::quality::RandomState,
@@ -71,8 +74,11 @@ fn spinning<T>(attempt: impl Fn() -> TryLockResult<T>, wait: impl FnOnce() -> Lo
 
 impl BlockCache {
     pub fn new(bytes: usize) -> Self {
-        let shard = |_| RwLock::new(CacheShard { limit: bytes / SHARDS, ..CacheShard::default() });
-        Self { shards: std::array::from_fn(shard), hasher: Default::default() }
+        let for_spans = bytes / SHARES_FOR_SPANS;
+        let limit = (bytes - for_spans) / SHARDS;
+        let shards =
+            std::array::from_fn(|_| RwLock::new(CacheShard { limit, ..Default::default() }));
+        Self { spans: RecentSpans::new(for_spans), shards, hasher: Default::default() }
     }
 
     fn shard(&self, at: usize) -> RwLockWriteGuard<'_, CacheShard> {
@@ -138,6 +144,7 @@ impl BlockCache {
 
     /// Evicts every block, and takes none from now on.
     pub fn close(&self) {
+        self.spans.close();
         for at in 0..SHARDS {
             let _evicted = std::mem::take(&mut *self.shard(at));
         }

@@ -20,6 +20,7 @@ mod reader;
 mod run;
 mod runs;
 mod sizes;
+mod spans;
 mod writer;
 
 pub(crate) use cache::BlockCache;

@@ -3,14 +3,17 @@
 use super::cache::BlockRole;
 use super::cursor::{KeyBounds, PageSource, SortedPage};
 use super::file::SealedSegment;
-use super::index::IndexBlock;
+use super::index::{IndexBlock, IndexChild};
 use super::pointer::BlockPointer;
 use super::reader::{ReadFailure, SegmentReader};
 use crate::wiped::Wiped;
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 /// A walk that has read this many blocks is a scan. It then reads whole groups, and spares the cache.
 const BLOCKS_BEFORE_SPANS: usize = 8;
+/// A scan reads more spans at the same time as it goes on, up to this many bytes of them.
+const MOST_BYTES_AHEAD: u64 = 3 << 19;
 
 /// A segment from one of its keys on. A merge has taken those before.
 #[derive(Clone)]
@@ -41,24 +44,48 @@ pub(super) struct RunWalk {
     group: Option<usize>,
     index: Option<IndexPlace>,
     blocks_read: usize,
+    spans_read: usize,
+    /// The data of the groups that come next.
+    ahead: VecDeque<Arc<Wiped>>,
 }
 
 impl RunWalk {
     pub fn boxed(parts: &RunParts) -> Box<dyn PageSource> {
-        Box::new(Self {
-            parts: parts.clone(),
-            part: None,
-            group: None,
-            index: None,
-            blocks_read: 0,
-        })
+        Self::after(0, parts)
     }
 
     /// For a merge, which reads all that follows.
     pub fn scanning(parts: &RunParts) -> Box<dyn PageSource> {
-        let (parts, blocks_read) = (parts.clone(), BLOCKS_BEFORE_SPANS);
-        Box::new(Self { parts, part: None, group: None, index: None, blocks_read })
+        Self::after(BLOCKS_BEFORE_SPANS, parts)
     }
+
+    fn after(blocks_read: usize, parts: &RunParts) -> Box<dyn PageSource> {
+        let (part, group, index, spans_read, ahead) = Default::default();
+        Box::new(Self { parts: parts.clone(), part, group, index, blocks_read, spans_read, ahead })
+    }
+}
+
+/// The data of the first of `spans`. The others are read at the same time, and go to `ahead` up to the first that
+/// fails. A scan that gets that far reads it again.
+fn read_spans(
+    reader: SegmentReader,
+    segment: &SealedSegment,
+    spans: &[BlockPointer],
+    ahead: &mut VecDeque<Arc<Wiped>>,
+) -> Result<Arc<Wiped>, ReadFailure> {
+    let keep = |at: &BlockPointer, span: &Arc<Wiped>| {
+        reader.cache.iter().for_each(|cache| cache.spans.insert(at.id(), span));
+    };
+    if let [at] = spans {
+        return segment.read(reader, *at).inspect(|span| keep(at, span));
+    }
+    let addresses = spans.iter().map(|at| segment.address_of(*at));
+    let stored = reader.source.read_blocks(&addresses.collect::<Result<Vec<_>, _>>()?);
+    let mut checked = (spans.iter().zip(stored))
+        .map(|(at, stored)| segment.check(reader, *at, stored).inspect(|span| keep(at, span)));
+    let first = checked.next().ok_or_else(|| segment.damaged())??;
+    ahead.extend(checked.map_while(Result::ok));
+    Ok(first)
 }
 
 impl PageSource for RunWalk {
@@ -98,9 +125,25 @@ impl PageSource for RunWalk {
                 break;
             }
             self.group = Some(next + 1);
+            let span_of = |group: &IndexChild| group.more.first().map(BlockPointer::decode);
+            let span = span_of(&group).ok_or_else(damaged)?;
+            let recent = || reader.cache?.spans.get(span.id());
+            if let Some(bytes) = self.ahead.pop_front().or_else(recent) {
+                (self.blocks_read, self.spans_read) = (BLOCKS_BEFORE_SPANS, self.spans_read + 1);
+                return Ok(Some(page(bytes)));
+            }
             if self.blocks_read >= BLOCKS_BEFORE_SPANS {
-                let span = BlockPointer::decode(group.more.first().ok_or_else(damaged)?);
-                return Ok(Some(page(segment.read(reader, span)?)));
+                // A merge has many inputs and no cache, and nobody waits for it.
+                let most = if reader.cache.is_some() { self.spans_read } else { 0 };
+                let mut room = MOST_BYTES_AHEAD.saturating_sub(span.length.into());
+                let later = (next + 1..root.children()).take(most).map_while(|at| {
+                    let span = span_of(&root.child(at).filter(|it| bounds.ends_after(it.bound))?)?;
+                    room = room.checked_sub(span.length.into())?;
+                    Some(span)
+                });
+                let spans = Vec::from_iter(std::iter::once(span).chain(later));
+                self.spans_read += 1;
+                return Ok(Some(page(read_spans(reader, segment, &spans, &mut self.ahead)?)));
             }
             let block = segment.cached(reader, group.pointer, BlockRole::Index)?;
             let next =

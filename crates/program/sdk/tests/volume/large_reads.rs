@@ -375,3 +375,20 @@ fn many_keys_are_read_at_the_same_time_and_neighbours_in_one_piece() {
         disk.change(|reads| reads.are_held = false);
     });
 }
+
+#[test]
+fn a_scan_in_small_pages_reads_each_span_once() {
+    let (mesh, disk) = (MemoryMesh::new(0), TrickyDisk::default());
+    let first = open(&mesh, &disk, 0, 256 << 10);
+    (0..2000).for_each(|at| _ = first.put(format!("{at:04}"), [at as u8; 100]).unwrap());
+    (0..300).for_each(|at| _ = first.put(format!("z{at}"), [0; 1000]).unwrap());
+    first.close().unwrap();
+    let (volume, range) = (open(&mesh, &disk, 4 << 20, 1 << 20), KeyRange::default().before("z"));
+    // A longer page shows that this is a scan.
+    volume.scan_page(range.clone(), 100).unwrap();
+    disk.change(|reads| reads.begun = 0);
+    let found = in_pages(&range, |it| volume.scan_page(it, 7).unwrap());
+    assert!((0..2000).map(|at| vec![at as u8; 100]).eq(found.into_iter().map(|it| it.1)));
+    let reads = disk.change(|reads| reads.begun);
+    assert!(reads < 60, "{reads}");
+}
