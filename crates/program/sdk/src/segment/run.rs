@@ -35,6 +35,7 @@ pub(super) fn parts_from<'a>(parts: &'a [SegmentPart], key: &[u8]) -> &'a [Segme
 struct IndexPlace {
     block: Arc<Wiped>,
     next: usize,
+    span: BlockPointer,
 }
 
 pub(super) struct RunWalk {
@@ -101,12 +102,21 @@ impl PageSource for RunWalk {
             let (segment, from) = (&part.segment, bounds.start.as_slice().max(&part.first_key));
             let damaged = || segment.damaged();
             let page = |bytes| SortedPage::starting_at(from, bytes);
-            if let Some(IndexPlace { block, next }) = &mut self.index {
+            if let Some(IndexPlace { block, next, span }) = &mut self.index {
                 let index = IndexBlock::parse(block).ok_or_else(damaged)?;
                 if *next < index.children() {
                     let child = index.child(*next).ok_or_else(damaged)?;
                     if !bounds.ends_after(child.bound) {
                         break;
+                    }
+                    let further = index.child(*next + BLOCKS_BEFORE_SPANS);
+                    if self.blocks_read >= BLOCKS_BEFORE_SPANS
+                        && further.is_some_and(|it| bounds.ends_after(it.bound))
+                    {
+                        let bytes = read_spans(reader, segment, &[*span], &mut self.ahead)?;
+                        let rest = SortedPage::starting_at(from.max(child.bound), bytes);
+                        self.index = None;
+                        return Ok(Some(rest));
                     }
                     (*next, self.blocks_read) = (*next + 1, self.blocks_read + 1);
                     let block = segment.cached(reader, child.pointer, BlockRole::Data)?;
@@ -148,7 +158,7 @@ impl PageSource for RunWalk {
             let block = segment.cached(reader, group.pointer, BlockRole::Index)?;
             let next =
                 IndexBlock::parse(&block).and_then(|it| it.seek(from)).ok_or_else(damaged)?;
-            self.index = Some(IndexPlace { block, next });
+            self.index = Some(IndexPlace { block, next, span });
         }
         Ok(None)
     }
