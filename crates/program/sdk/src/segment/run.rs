@@ -143,8 +143,7 @@ impl PageSource for RunWalk {
                 return Ok(Some(page(bytes)));
             }
             if self.blocks_read >= BLOCKS_BEFORE_SPANS {
-                // A merge has many inputs and no cache, and nobody waits for it.
-                let most = if reader.cache.is_some() { self.spans_read } else { 0 };
+                let most = self.spans_read / 2;
                 let mut room = MOST_BYTES_AHEAD.saturating_sub(span.length.into());
                 let later = (next + 1..root.children()).take(most).map_while(|at| {
                     let span = span_of(&root.child(at).filter(|it| bounds.ends_after(it.bound))?)?;
