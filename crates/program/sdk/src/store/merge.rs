@@ -81,7 +81,8 @@ impl Unmerged {
             return places.iter().for_each(|place| table.apply(self.entry(place), keeps_deletions));
         }
         let most = table.entries + places.len();
-        let empty = keeps_deletions.then(|| MemoryTable::with_a_filter(most)).unwrap_or_default();
+        let empty =
+            if keeps_deletions { MemoryTable::with_a_filter(most) } else { Default::default() };
         let mut pages = std::mem::replace(table, empty).pages.into_pages().peekable();
         let (mut rest, mut run) = (&places[..], Wiped::default());
         while !rest.is_empty() || pages.peek().is_some() {

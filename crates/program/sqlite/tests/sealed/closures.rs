@@ -58,8 +58,9 @@ fn a_call_is_in_doubt_if_another_thread_has_written_for_it() {
             launch.connect().execute(SUM, []).map(drop)
         },
     ];
-    for failing in failings {
-        let launch = Launch::waiting(TIMEOUT);
+    // The first two fail because the volume is full, and clearing that up can take longer than the short timeout.
+    for (failing, timeout) in failings.into_iter().zip([PATIENT, PATIENT, TIMEOUT]) {
+        let launch = Launch::waiting(timeout);
         let call = transact(&launch.db, |tx| {
             each([()], |()| assert!(launch.volume.put("key", "value").wait().is_ok()));
             tx.execute(PAY, []).and_then(|_| failing(&launch, tx))
