@@ -12,7 +12,9 @@ use tallyguard_sdk::{Error, Inbox, Link, Options, SpillLimits, Volume, blocking}
 /// Once it holds, the mesh answers each request at once, and the test says when the volume hears that. No tick
 /// comes, so a snapshot stays on offer.
 #[derive(Clone, Default)]
-struct HeldAnswers(Arc<Mutex<Option<Vec<Box<dyn FnOnce() + Send>>>>>);
+struct HeldAnswers(Arc<Mutex<Option<Vec<Delivery>>>>);
+
+type Delivery = Box<dyn FnOnce() + Send>;
 
 struct HoldingLink(MemoryMesh, MemoryLink, Option<Inbox>, HeldAnswers);
 
