@@ -8,7 +8,7 @@ use super::spans::RecentSpans;
 use crate::wiped::Wiped;
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
-use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, LockResult, PoisonError, RwLock, RwLockWriteGuard, TryLockResult};
 
 const SHARDS: usize = 32;
@@ -19,6 +19,17 @@ const BYTES_BESIDE_A_BLOCK: usize = 192;
 /// Answers take at most one of so many shares of a full cache. More would add few hits, and crowd out indexes.
 const SHARES_FOR_ANSWERS: usize = 4;
 const SHARES_FOR_SPANS: usize = 16;
+
+/// Lists of runs with the same id give every key the same value. The default is one that no list has had.
+#[derive(Clone, Copy)]
+pub(super) struct ContentsId(u64);
+
+impl Default for ContentsId {
+    fn default() -> Self {
+        static LAST: AtomicU64 = AtomicU64::new(0);
+        Self(LAST.fetch_add(1, Relaxed))
+    }
+}
 
 pub(crate) struct BlockCache {
     pub(super) spans: RecentSpans,
@@ -87,8 +98,8 @@ impl BlockCache {
     }
 
     /// For the answer about `key` in runs with these `contents`. Another key may have the same id.
-    pub(super) fn id_of_answer(&self, contents: u64, key: &[u8]) -> BlockId {
-        BlockId::from(contents) << 64 | BlockId::from(self.hasher.hash_one(key))
+    pub(super) fn id_of_answer(&self, contents: ContentsId, key: &[u8]) -> BlockId {
+        BlockId::from(contents.0) << 64 | BlockId::from(self.hasher.hash_one(key))
     }
 
     /// `look` runs under the shard's lock. That costs less than a share in a block which other threads use.

@@ -9,21 +9,9 @@ use super::reader::{ReadFailure, SegmentReader};
 use super::runs::Runs;
 use crate::format::entry::KeyChange;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 /// A larger entry takes longer to copy than to find again.
 const MOST_BYTES_AN_ANSWER: usize = 16 << 10;
-
-/// Lists of runs with the same id give every key the same value. The default is one that no list has had.
-#[derive(Clone, Copy)]
-pub(super) struct ContentsId(u64);
-
-impl Default for ContentsId {
-    fn default() -> Self {
-        static LAST: AtomicU64 = AtomicU64::new(0);
-        Self(LAST.fetch_add(1, Ordering::Relaxed))
-    }
-}
 
 impl Runs {
     /// What holds the newest entry for `key`, from that entry on. An absent key may have a deletion.
@@ -32,7 +20,7 @@ impl Runs {
         reader: SegmentReader,
         key: &[u8],
     ) -> Result<Option<SortedPage>, ReadFailure> {
-        let Some((cache, ContentsId(contents))) = reader.cache.zip(self.contents()) else {
+        let Some((cache, contents)) = reader.cache.zip(self.contents()) else {
             return self.search(reader, key);
         };
         let id = cache.id_of_answer(contents, key);

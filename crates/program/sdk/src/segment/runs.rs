@@ -4,11 +4,11 @@
 //! follow. So every list on the way holds the same state, and a merge needs little room. A restart
 //! forgets that it was a merge, and loses none of its work.
 
+use super::cache::ContentsId;
 use super::cursor::PageSource;
 use super::file::{RetiredSegment, SealedSegment};
 use super::job::{BuiltSegment, JobId, JobOutput, SegmentJob};
 use super::list;
-use super::lookup::ContentsId;
 use super::plan::{self, RunShares, RunSize};
 use super::run::{RunParts, RunWalk, SegmentPart, parts_from};
 use super::sizes::SegmentSizes;
