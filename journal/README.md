@@ -155,6 +155,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Who says which group a volume has](who-owns-the-group.md) | How do the tools, the stores and old manifests come to agree on it? |
 | | [Noticing lost writes in a group of six](lost-writes-among-spares.md) | Which stores must a boot hear after a recovery? |
 | | [The disk over stores](disk-over-stores.md) | How does a program write to, boot from and take over through its stores, and what does a write cost? |
+| | [What a write costs a store](store-threads.md) | Where do its CPU and wake-ups go, and which thread should use the disk? |
 | | [The store](stores.md) | How does a party with no key vouch for a copy, mend it from hostile peers, and know when to give it up? |
 | | [Slow host disks](slow-host-disks.md) | What does a slow disk do to a volume with one copy? |
 | | [Copies under load](copies-at-scale.md) | What do lost hosts, slow disks and real power cuts do to three copies? |

@@ -29,6 +29,29 @@ That may have helped `bad-disks.toml`, but not the others. Their lateness differ
 The question for separate machines: do 2,000 real store processes carry 400,000 writes a second on real disks, also while hosts and a zone are destroyed? That is about a million syncs a second,
 and one machine's disk does 30,000.
 
+For that the benchmark had to run real stores. The real core on a real directory, in the fleet's own threads, would have been less work. But it would have left out the links and the store's threads, which are most of its cost,
+and a large volume's merges would have been hashed three times on the fleet's thread. So each store is the product's process, and the benchmark plays its platform.
+
+**The answer is half a yes.** The disks and the stores carried the full load, and nothing was lost. But no run at the full load had good waits, and the faults ran only at half of it.
+All runs are of 76aff2ec, built without link-time optimization. Each fleet machine had two groups, so twelve stores shared its disk, and their links did not leave it. Six machines of 8 cores ran the cell.
+
+| Run | Fleet machines | Gateways | What happened |
+|---|---|---|---|
+| A trial with two or three groups | 2 of 4 cores | 9 of 2 cores | The cores were full, and the median was 50 ms. With one group it was 7 to 15. |
+| The full load, for 20 s | 167 of 8 cores | The same | All 7,996,067 writes were acked, and every volume booted again. But we had made the gateways too small: the median was 1.5 s, of which 1.2 were on their links. The stores used 321 cores, and the disks did 2.6 million writes a second. |
+| The same | The same | 24 of 4 cores | The fleet took about 60 s to boot, where it had taken 17, and missed its start. |
+| The full load with faults | The same | The same | The fleet took about 100 s to boot, and 162 machines missed the start. |
+| Half the load with faults, for 100 s | 84 of 7 cores | 12 of 4 cores | See below. It booted within 18 s. |
+
+We do not know why those two boots were so slow. Each was 120,000 launches, and the last of them came at about 170 a second. Some standbys deposed live owners meanwhile, which adds boots. We have no profile of the cell from then.
+
+The last run had 20,000 programs, 1,002 stores and 200,000 writes a second. It destroyed the hottest host at 20 s, 20 hosts at 25 s, and a zone's 334 hosts at 45 s, all with their directories.
+That zone's two voters and four gateways were cut off 12 s later, and their machines were destroyed.
+
+- **All 19,999,098 writes were acked, none was lost, and every volume booted at the end** on restarted stores.
+- 6,925 programs were taken over, 99% within 3.4 s and the last in 5.3. Every volume had three copies within 42 s.
+- The bounds on unharmed programs were missed by far, also before any fault. [The waits](where-the-time-goes.md#with-three-copies) were mostly on the fleet's machines, whose hosts withheld 1.4 cores from the median one and 4.7 from the worst.
+
 ## Power cuts on real machines
 
 The question for separate machines: do real stores lose nothing when their power is cut? One machine cannot show that, since a killed process keeps its page cache.

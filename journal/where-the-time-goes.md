@@ -1,7 +1,7 @@
 # Where the time goes at full size
 
 The question for separate machines: at Keyhold's whole load, with real disks and a real network, what does each phase wait for, and what gives way first as the load grows?
-These runs are of b2ed2c2a's changes on top of 35fd7953, so every volume has **one copy**.
+These runs are of b2ed2c2a's changes on top of 35fd7953, so every volume has **one copy**, except in [the last section](#with-three-copies).
 
 ## The method
 
@@ -73,3 +73,36 @@ At eight times the load, 87 of the slowest 1%'s 143 ms were between agents and g
 - **The median is within twice the limit on modelled disks**, and 3.3 times it on real ones. It mostly waits, for three round trips where the limit has two. The third is the gateway's.
 - **Real disks cost the links more than they cost the syncs.** The 64 syncing threads probably kept each machine's gateway and tunnel from their cores. A real host has one 83rd of that load, so give gateways machines of their own in the next run.
 - **Boots wait for the pace**, with half of every machine idle. [A quicker pace costs running programs too much](boot-storms.md#one-pace).
+
+## With three copies
+
+This is one run of 76aff2ec, at half of Keyhold's load, with a real store process for each of 1,002 hosts. [Its 84 fleet machines](copies-at-scale.md#the-full-load-on-real-disks) had 7 cores, one disk and twelve stores each.
+It lasted 100 s, and lost hosts and a zone. The table has the mean ms of the writes of programs whose own host was never lost, grouped by their wait.
+
+| A write waited for | The quicker half | The next 40% | The next 9% | The slowest 1% |
+|---|---|---|---|---|
+| The fleet's own thread | 0.3 | 3.2 | 39 | 391 |
+| Two stores' receipts, the SDK, and the volume's write before it | 1.8 | 13.2 | 125 | 530 |
+| An agent's hedge | 0.0 | 0.1 | 1.0 | 1.6 |
+| To the gateway and back, and the gateway | 4.3 | 12.5 | 58 | 205 |
+| To the coordinator and back | 3.5 | 5.8 | 6.4 | 5.1 |
+| In the coordinator | 0.4 | 0.9 | 1.3 | 0.4 |
+| To the voters and back | 2.0 | 2.6 | 3.9 | 2.2 |
+| The last needed sync | 1.1 | 2.1 | 2.5 | 1.3 |
+| **All** | 13.3 | 40 | 237 | 1,136 |
+
+The baseline of two syncs and two round trips was 12.6 ms on these machines. The way to the gateway includes the fleet's thread reading the answer.
+
+| In the 20 s before the first fault | Half of the machines | 90% | The last |
+|---|---|---|---|
+| A write's median, ms | 16 | 65 | 643 |
+| Its p99, ms | 43 | 422 | 1,679 |
+| Cores that twelve stores used | 2.0 | 2.3 | 2.8 |
+| Cores that the programs and their agents used | 0.9 | 1.0 | 1.2 |
+| Cores that the machine's host withheld | 1.4 | 3.5 | 4.7 |
+| The disk's writes a second | 15,000 | 19,000 | 24,000 |
+| The mean time of one, ms | 0.3 | 1.1 | 5.1 |
+
+- **The stores add little to a usual write.** They are 1.8 of its 13 ms, and the three round trips are 10.
+- **The tail is again the hosts'.** The cell's stages stay under 15 ms in every column. All three of a volume's copies shared one machine here, so no other zone could answer for a starved one, as it would on real hosts.
+- **A store needs a sixth of a core** on such machines, for 200 writes a second of its own host's programs and the copies of others.

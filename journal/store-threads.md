@@ -1,0 +1,58 @@
+# What a write costs a store
+
+## The problem
+
+A lone write cost each store [220 CPU-µs and 7 wake-ups](disk-over-stores.md#the-roofline-of-a-write). At Keyhold a store takes 600 writes and 480 beats a second, so nearly every one of them finds it asleep.
+
+## The roofline
+
+| For each write, in one store | The least | Before | Now |
+|---|---|---|---|
+| Syncs | 1 | 1 | 1 |
+| Packets in and out | 1 and 1 | 1 and 1 | 1 and 1 |
+| Wake-ups for the packet and between threads | 1 | 4 | 1 |
+| Wake-ups for the disk | 2: the data, and the flush | 3 | 3 |
+
+A small C program appended 330 bytes to a file of zeros 500 times, in each of these ways. The machine was busy, so these are the quicker of two rounds. Its ext4 had no journal.
+
+| How it appends | CPU-µs | Sleeps |
+|---|---|---|
+| `pwrite` and `fdatasync` on an open file | 45 | 2 |
+| The same as one call, with `RWF_DSYNC` | 46 | 2 |
+| A whole block, with `O_DIRECT` and `O_DSYNC` | 28 | 2 |
+| An open file, with its change time read before and after | 85 | 3 |
+| The same with `O_DIRECT`, opened each time | 86 | 3 |
+| **As the store does: opened each time, with its change time read** | 97 | 3 |
+
+So the disk's part alone is about 100 µs of the 220, and the rest was mostly threads waking each other.
+
+## The options
+
+| Option | What it gains | Why |
+|---|---|---|
+| One log for all of a store's volumes, with one sync | Nothing at this load | 600 syncs a second of 0.3 ms seldom overlap, and the kernel already merges the flushes of those that do. Every byte would be written twice. Not built. |
+| Stop reading the change time | 40 µs and one write to the disk | Once the time has been read, the kernel records a new one at the next write. Without a journal, the sync then writes the inode. But only that time shows that an old log was copied over the present one, which its zeros make equally long. We keep the check. |
+| `O_DIRECT` | 11 µs, beside that check | It needs the last block of each log in memory. Not built. |
+| `io_uring` | Not measured | A sync still goes to a kernel thread, and the platform's filter does not allow it. |
+| **The thread that reads a request uses the disk, and answers** | Three wake-ups | Chosen. |
+
+Eight threads wait in the kernel, which wakes one of them. That one runs the shell, lets go of it, runs the last job that came up, and takes the shell again to send the receipt. Other jobs go to the pools as before.
+The eighth thread never uses the disk, so a stalled disk still delays no beat. A beat costs two more system calls than it did.
+
+## What it gains
+
+Six stores served one group of `three-copies.toml` on a virtual machine of four cores with its own disk, for 8 s. The builds 03412ce1 and 76aff2ec ran in turn. These are the cores that the stores used, beats included.
+
+| The group's writes a second | Before | After | Cores that the machine's host withheld, before and after |
+|---|---|---|---|
+| 4,300 | 1.43, 1.40, 1.44 | 1.23, 1.23, 1.24 | Up to 0.1, and up to 0.3 |
+| 920 | 0.92, 0.90, 0.94 | 0.73, 1.08, 0.97, 0.70 | 0.2, 0.3, 1.2 and 0.5, 1.1, 1.2, 0.4 |
+
+That is a seventh less for the busy group. For the other it is a fifth less where little was withheld, and no gain where much was. The second build also has two small changes in the core, which we did not measure apart.
+It looks at a log's last two records before it searches, and each beat moves its volume's timer, which used to ring in vain.
+
+In a profile of the busy group, switching threads is 17% of the stores' time and the kernel's interrupts 7%. No other function has 2%.
+
+## What is left
+
+Beats are nearly half of a store's messages, and each wakes it. Half of them go to spares, which need them only to vote on a vacancy.
