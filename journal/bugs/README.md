@@ -135,6 +135,7 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z183](Z183-signing-copies-too-early-strands-a-volume-of-0.6.md) | A volume of 0.6 that is signed with copies can be neither seeded nor upgraded. | fixed | `a_volume_gets_a_manifest_with_one_copy_until_its_head_names_a_group` |
 | [Z270](Z270-a-group-of-four-outlived-no-zone.md) | In a group of four hosts, no standby took over when the larger zone was lost. | fixed | `a_standby_acks_within_two_seconds_of_a_zones_death_in_a_group_of_any_size` |
 | [Z272](Z272-a-revoked-owner-keeps-its-standbys-out.md) | An idle owner on a revoked host keeps its standbys out. | open | |
+| [Z274](Z274-an-owner-that-carried-on-could-not-move-back.md) | An owner that had carried on after a recovery never followed its volume back to that cell. | fixed | `an_owner_that_has_carried_on_follows_its_volume_away_and_back` |
 | [Z271](Z271-a-store-that-the-cell-refuses-was-counted.md) | The tools counted a revoked or retired store as a copy. | fixed | `a_revoked_host_gets_no_new_volume_and_loses_its_place` |
 | [K101](K101-a-recovery-from-old-logs.md), [A08](A08-log-cut-short.md), [A17](A17-an-abandoned-founding-is-finished.md), [K03](K03-verdicts-counted-only-the-configs-seats.md), [K30](K30-giving-up-a-cell-forgot-its-revocations.md), [K104](K104-a-revocation-missed-a-cell-that-old-tools-moved-to.md), [K105](K105-a-given-up-cell-gave-a-name-a-second-volume.md), [F62](F62-a-withdrawn-revocation-blocks-a-recovery.md), [X113](X113-an-older-sqlite-added-other-digits-to-an-image.md), [A12](A12-fenced-write-stopped-a-loader.md) | Each needs a fact that no surviving party has, a compromised cell, or a wrong word from the operator. | limits | [The page of limits](../../docs/understand/limits.md) names them. |
 

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use tallyguard_protocol::activation;
 use tallyguard_protocol::cell::{CellCertificate, CellRef};
 use tallyguard_protocol::envelope::RoutingHint;
+use tallyguard_protocol::handshake::Initiator;
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::token::Identity;
 
@@ -103,6 +104,17 @@ impl RecoveryWatch {
             ticks_since_news: 0,
             rest_left: 0,
         }
+    }
+
+    /// Once this identity is replaced, whether the one that has answered a hello to `asked` may not take its place.
+    pub fn rules_out(&self, asked: CellRef, handshake: &Initiator, is_complete: bool) -> bool {
+        let Some(found) = handshake.certificate().filter(|_| asked.route == self.cell.route) else {
+            return false;
+        };
+        // A move back names the successor itself, which then shows no activation.
+        let is_named_successor = found.id() == asked.id && found.generation > self.generation;
+        found.reference() == self.cell
+            || is_complete && !is_named_successor && !handshake.succeeds(self.cell.id)
     }
 
     pub fn cell(&self) -> CellRef {

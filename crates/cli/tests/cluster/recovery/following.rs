@@ -161,6 +161,25 @@ fn a_volume_that_has_moved_follows_the_recovery_of_either_cell() {
 }
 
 #[test]
+fn an_owner_that_has_carried_on_follows_its_volume_away_and_back() {
+    let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 0); 2]);
+    mesh.sign_into("first", "kv", "");
+    let mut running = mesh.launch("first", "kv", "60").booted();
+    mesh.recover();
+    assert_eq!(generation_of(running.put("key", "carried on")), 1);
+    for recovers_meanwhile in [false, true] {
+        mesh.move_away("kv");
+        running.put("key", "away");
+        if recovers_meanwhile {
+            mesh.recover();
+        }
+        mesh.operator("order move --volume kv --to main").ok();
+        running.put("key", "back");
+    }
+    assert_eq!(mesh.launch("first", "kv", "60").booted().get("key").unwrap(), "back");
+}
+
+#[test]
 fn an_owner_that_has_been_idle_since_its_move_hears_of_the_new_cells_recovery() {
     let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 0); 2]);
     mesh.sign_into("first", "kv", "");

@@ -85,7 +85,7 @@ pub(crate) struct DriverState {
     /// For the cell that the last handshake was with.
     recovery: Option<RecoveryWatch>,
     /// The last identity that an activation has shown to be replaced.
-    replaced: Option<CellRef>,
+    replaced: Option<Box<RecoveryWatch>>,
     hinted: HintedGenerations,
     answers: AnswerTimer,
     opener: Option<Waker>,
@@ -500,10 +500,7 @@ impl DriverState {
         };
         let (cell, mut session) = (*cell, initiator.finish(welcome));
         // A relay knows who gave an answer only if the complaint comes at once.
-        let replaced = self.replaced.filter(|it| it.route == cell.route);
-        let is_replaced =
-            initiator.certificate().is_some_and(|it| Some(it.reference()) == replaced);
-        if is_replaced || session.is_ok() && replaced.is_some_and(|it| !initiator.succeeds(it.id)) {
+        if self.replaced.as_ref().is_some_and(|it| it.rules_out(cell, initiator, session.is_ok())) {
             session = Err(HandshakeError::OtherActivated);
         }
         if session.is_ok() {
@@ -529,7 +526,7 @@ impl DriverState {
             return;
         };
         if watch.shows_recovery(answer, credentials.identity()) {
-            self.replaced = self.recovery.take().map(|watch| watch.cell());
+            self.replaced = self.recovery.take().map(Box::new);
             self.instance.cell_recovered();
         }
     }
