@@ -244,7 +244,11 @@ fn no_caller_keeps_a_servers_port_by_connecting_to_itself() {
     if !has_own_network("relays::no_caller_keeps_a_servers_port_by_connecting_to_itself", &launch) {
         return;
     }
-    assert_leaves_the_port_free(40002, |agent| TcpLink::connect(agent).unwrap());
+    assert_leaves_the_port_free(40002, |agent| {
+        let link = TcpLink::connect(agent).unwrap();
+        tallyguard_sdk::Link::send(&link, tallyguard_protocol::envelope::Envelope::complaint(0));
+        link
+    });
     assert_leaves_the_port_free(40004, |node| {
         let mut agent = tallyguard();
         start_relay(agent.args([

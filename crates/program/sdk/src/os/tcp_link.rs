@@ -55,7 +55,9 @@ struct Wire {
     stream: Option<Stream>,
     /// What was sent while there was no stream.
     held: Vec<u8>,
-    /// None while there is a stream.
+    /// The agent greets a connection with its hints, so none is made before the volume could hear them.
+    has_sent: bool,
+    /// None while there is a stream, and until the first envelope.
     connect_at: Option<Instant>,
     tick_at: Option<Instant>,
     dropped: bool,
@@ -85,7 +87,7 @@ impl Wake for CallerBell {
 }
 
 impl TcpLink {
-    /// Starts to connect to `agent`, and returns at once.
+    /// Returns at once. It connects to `agent` when the volume sends its first envelope.
     ///
     /// # Errors
     /// Fails if the link's thread cannot be started. An agent that is down is no error.
@@ -93,7 +95,7 @@ impl TcpLink {
         let (poll, sockets) = (Poll::new()?, Poll::new()?);
         let waker = mio::Waker::new(sockets.registry(), WAKE)?;
         let shared = Arc::new(Shared {
-            wire: Mutex::new(Wire { connect_at: Some(Instant::now()), ..Wire::default() }),
+            wire: Mutex::default(),
             inbox: OnceLock::new(),
             sockets: sockets.registry().try_clone()?,
             pump: poll.registry().try_clone()?,
@@ -130,7 +132,11 @@ impl Link for TcpLink {
     }
 
     fn send(&self, envelope: Envelope<'_>) {
-        let Wire { stream, held, .. } = &mut *self.0.wire();
+        let Wire { stream, held, has_sent, connect_at, .. } = &mut *self.0.wire();
+        if !std::mem::replace(has_sent, true) {
+            *connect_at = Some(Instant::now());
+            self.0.wake_pump();
+        }
         let unsent = stream.as_mut().map_or(held, |stream| &mut stream.socket.unsent);
         if unsent.len() < MAX_UNSENT {
             envelope.write(unsent);
@@ -277,5 +283,23 @@ pub(super) fn check_poll(polled: io::Result<()>) {
     match polled {
         Err(error) if error.kind() != ErrorKind::Interrupted => panic!("epoll: {error}"),
         _ => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_agents_greeting_cannot_come_before_the_volume_listens() {
+        let agent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let link = TcpLink::connect(agent.local_addr().unwrap()).unwrap();
+        std::thread::sleep(TICK);
+        agent.set_nonblocking(true).unwrap();
+        assert_eq!(agent.accept().unwrap_err().kind(), ErrorKind::WouldBlock);
+
+        link.send(Envelope::complaint(0));
+        agent.set_nonblocking(false).unwrap();
+        agent.accept().unwrap();
     }
 }

@@ -551,6 +551,7 @@ fn a_standby_keeps_no_file_open_whose_room_its_owner_may_need() {
 fn a_link_dials_again_when_its_bytes_are_not_taken() {
     let agent = TcpListener::bind("127.0.0.1:0").unwrap();
     let link = TcpLink::connect(agent.local_addr().unwrap()).unwrap();
+    link.send(Envelope::complaint(0));
     let (_unread, began) = (agent.accept().unwrap(), Instant::now());
     agent.set_nonblocking(true).unwrap();
     while agent.accept().is_err() {
