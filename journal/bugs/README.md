@@ -90,6 +90,8 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z190](Z190-quick-spares-take-the-votes-of-a-sound-majority.md) | Quick spares take the votes of a sound majority. | fixed | two_quick_voters_and_a_spare_take_no_vote_from_the_majority |
 | [Z191](Z191-a-slow-voter-gets-no-permit-to-stop.md) | A slow voter gets no permit to stop. | open | |
 | [Z192](Z192-the-benchmark-passes-without-mending.md) | The benchmark can pass though copies do not mend, or standbys depose live owners. | fixed | `a_copy_that_is_never_mended_fails_the_run_with_no_bound` |
+| [Z240](Z240-hostile-links-used-up-stores-and-programs.md) | A hostile host's links could use up a store's descriptors, memory and time, and a program's. | fixed | `a_host_cannot_keep_the_links_of_its_dead_stores_open`, `a_boot_that_fetches_any_length_on_one_stores_word_is_caught` |
+| [Z241](Z241-a-subverted-owner-can-bloat-a-stores-index.md) | An owner whose enclave has been broken into can fill its stores' memory. | documented limit | |
 | [Z200](Z200-a-refused-boot-fences-a-large-volumes-owner.md) | A refused boot fences a large volume's owner. | fixed | `a_boot_that_has_found_a_segment_gone_fences_nobody_unless_a_merge_has_replaced_it` |
 | [Z290](Z290-a-proxy-stayed-with-a-silent-owner.md) | A proxy stayed with an owner that was frozen or cut off, though a standby had taken over. | fixed | `a_proxy_leaves_a_silent_owner_for_its_successor_on_another_host` |
 | [Z291](Z291-a-promoted-standby-does-not-wait-for-its-mirror.md) | A promoted standby on a mirror fences the owner, and is then refused. | open | `known_issue_a_promoted_standby_on_a_mirror_boots_or_fences_nobody` |

@@ -18,6 +18,7 @@ mod segments;
 mod servers;
 mod session;
 pub mod signed_contents;
+mod store_answers;
 mod store_links;
 mod stores;
 mod volume;
@@ -73,6 +74,7 @@ pub const TARGETS: &[Target] = &[
     stores::TO_STORE,
     stores::FROM_STORE,
     stores::STORE_LABEL,
+    store_answers::STORE_ANSWERS,
 ];
 
 /// The body of the fuzz target called `name`.

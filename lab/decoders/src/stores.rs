@@ -16,22 +16,22 @@ use tallyguard_store_core::{
     StoreOutput, manifests_in,
 };
 
-const EPOCH: u64 = 100;
-const LOG: FileName = FileName { counter: EPOCH + 1, kind: FileKind::Log };
+pub const EPOCH: u64 = 100;
+pub const LOG: FileName = FileName { counter: EPOCH + 1, kind: FileKind::Log };
 const CHECKPOINT: FileName = FileName { counter: EPOCH, kind: FileKind::Checkpoint };
-const CHECKPOINT_BYTES: &[u8] = b"a sealed state";
+pub const CHECKPOINT_BYTES: &[u8] = b"a sealed state";
 
 /// A volume whose one record lists one checkpoint.
-struct StoredFixture {
-    owner: ProgramPeer,
+pub struct StoredFixture {
+    pub owner: ProgramPeer,
     peer: LinkPeer,
-    machine: PublicKey,
-    log: Vec<u8>,
-    head: Digest,
-    checkpoint: Listed,
+    pub machine: PublicKey,
+    pub log: Vec<u8>,
+    pub head: Digest,
+    pub checkpoint: Listed,
 }
 
-static STORED: LazyLock<StoredFixture> = LazyLock::new(|| {
+pub static STORED: LazyLock<StoredFixture> = LazyLock::new(|| {
     let (bed, cell) = (&FIXTURE.bed, &FIXTURE.cell.charter);
     let (store, group) = (bed.launch_store(cell, 0), bed.group(1, &[0, 1, 2]));
     let attest =
@@ -146,7 +146,7 @@ impl InstantStore {
 }
 
 /// Each message follows a byte that picks its link, and its length in two.
-fn script<M: StoreMessage>(messages: &[(u8, M)]) -> Vec<u8> {
+pub fn script<M: StoreMessage>(messages: &[(u8, M)]) -> Vec<u8> {
     let framed = |(link, message): &(u8, M)| {
         let bytes = message.encode();
         [&[*link][..], &(bytes.len() as u16).to_le_bytes(), &bytes].concat()
@@ -154,7 +154,7 @@ fn script<M: StoreMessage>(messages: &[(u8, M)]) -> Vec<u8> {
     messages.iter().flat_map(framed).collect()
 }
 
-fn messages<M: StoreMessage>(mut script: &[u8]) -> impl Iterator<Item = (u8, M)> {
+pub fn messages<M: StoreMessage>(mut script: &[u8]) -> impl Iterator<Item = (u8, M)> {
     let next = move || {
         let (&[link, low, high], rest) = script.split_first_chunk()?;
         let bytes;

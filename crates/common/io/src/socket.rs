@@ -22,6 +22,11 @@ impl Socket {
         Ok(Self { stream, readable: false, writable: true, hung_up: false, unsent: Vec::new() })
     }
 
+    /// Has the poll report it again, if it is still ready.
+    pub fn rearm(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.reregister(&mut self.stream, token, Interest::READABLE | Interest::WRITABLE)
+    }
+
     pub fn from_std(
         stream: std::net::TcpStream,
         registry: &Registry,

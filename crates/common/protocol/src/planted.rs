@@ -49,6 +49,9 @@ pub enum Bug {
     BeatsWithoutTheMesh,
     BeatsWithoutTwoZones,
     OneStoreCallsItVacant,
+    LinkTakesAnyStore,
+    OldManifestMayClaim,
+    OneStoreSizesTheLog,
     NoCounterJump,
     UnconfirmedRead,
     ReplayedReplyAccepted,
@@ -156,9 +159,18 @@ pub enum Bug {
 thread_local!(static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) });
 
 #[cfg(feature = "planted-bugs")]
+static PLANTED_FOR_GOOD: std::sync::OnceLock<Bug> = std::sync::OnceLock::new();
+
+#[cfg(feature = "planted-bugs")]
 impl Bug {
     pub fn is_planted(self) -> bool {
-        cfg!(debug_assertions) && PLANTED.get() == Some(self)
+        cfg!(debug_assertions)
+            && (PLANTED.get() == Some(self) || PLANTED_FOR_GOOD.get() == Some(&self))
+    }
+
+    /// Makes this bug active on every thread, until the process ends. False if this build cannot.
+    pub fn plant_for_good(self) -> bool {
+        cfg!(debug_assertions) && PLANTED_FOR_GOOD.set(self).is_ok()
     }
 
     /// Runs `test` with this bug active on the current thread.
@@ -177,6 +189,10 @@ impl Bug {
 impl Bug {
     #[inline(always)]
     pub const fn is_planted(self) -> bool {
+        false
+    }
+
+    pub const fn plant_for_good(self) -> bool {
         false
     }
 }

@@ -11,6 +11,7 @@ mod dir_shelf;
 mod launch;
 mod links;
 mod metrics;
+mod shares;
 mod shell;
 mod workers;
 

@@ -1,15 +1,17 @@
 //! The store's TCP connections, and what bounds those that anyone can make.
 
+use crate::shares::{LinkLoad, beyond_their_share};
 use mio::net::TcpStream;
 use mio::{Registry, Token};
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_copies::StoreMessage;
 use tallyguard_io::Socket;
 use tallyguard_protocol::ids::PublicKey;
-use tallyguard_protocol::store_link::StoreLink;
+use tallyguard_protocol::store_link::{LinkPeer, StoreLink};
 
 /// Callers that are not attested, or not yet. There is room for all of a store's programs to dial at once.
 const MAX_STRANGERS: usize = 4096;
@@ -29,6 +31,10 @@ pub(crate) struct TcpStoreLink {
     pub end: FarEnd,
     /// When it is dropped, unless it is attested or says more.
     deadline: Option<Duration>,
+    /// Shows a greeter whether the link is still there.
+    pub life: Arc<()>,
+    /// A visitor that waits for its turn.
+    is_in_line: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -44,6 +50,22 @@ pub(crate) enum FarEnd {
 }
 
 impl TcpStoreLink {
+    fn new(socket: Socket, link: StoreLink, end: FarEnd, deadline: Option<Duration>) -> Self {
+        Self { socket, link: Some(link), end, deadline, life: Arc::default(), is_in_line: false }
+    }
+
+    /// None unless the far end is attested.
+    fn load(&self, token: Token) -> Option<LinkLoad> {
+        let link = self.link.as_ref()?;
+        let (machine, is_from_a_store) = match link.peer()? {
+            LinkPeer::Store(store) => (store.machine, self.end == FarEnd::Attested),
+            LinkPeer::Program(program) => (program.machine, false),
+            LinkPeer::Visitor => return None,
+        };
+        let buffered = self.socket.unsent.len() + link.buffered();
+        Some(LinkLoad { token, machine, is_from_a_store, buffered })
+    }
+
     pub fn may_be_heard(&self) -> bool {
         self.socket.unsent.len()
             < match self.end {
@@ -88,6 +110,8 @@ pub(crate) struct LinkTable {
     strangers: BTreeMap<Token, IpAddr>,
     /// Links that may have something to read.
     pub ready: BTreeSet<Token>,
+    /// Those of them that are visitors'.
+    line: VecDeque<Token>,
     /// Links that may have something to write.
     pub unflushed: BTreeSet<Token>,
     scratch: Vec<u8>,
@@ -96,8 +120,17 @@ pub(crate) struct LinkTable {
 impl LinkTable {
     /// Its tokens are above `last_token`.
     pub fn new(last_token: Token) -> Self {
-        let (links, dialled, strangers, ready, unflushed, scratch) = Default::default();
-        Self { links, last_token: last_token.0, dialled, strangers, ready, unflushed, scratch }
+        let (links, dialled, strangers, ready, line, unflushed, scratch) = Default::default();
+        Self {
+            links,
+            last_token: last_token.0,
+            dialled,
+            strangers,
+            ready,
+            line,
+            unflushed,
+            scratch,
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -106,6 +139,29 @@ impl LinkTable {
 
     pub fn get(&mut self, token: Token) -> Option<&mut TcpStoreLink> {
         self.links.get_mut(&token)
+    }
+
+    /// The links to read in this turn. Anyone can be a visitor, so all of those together have one place.
+    pub fn take_ready(&mut self) -> BTreeSet<Token> {
+        let mut ready = std::mem::take(&mut self.ready);
+        ready.retain(|token| {
+            let visitor = self.links.get_mut(token).filter(|it| it.end == FarEnd::Visitor);
+            let Some(visitor) = visitor else { return true };
+            if !std::mem::replace(&mut visitor.is_in_line, true) {
+                self.line.push_back(*token);
+            }
+            false
+        });
+        while let Some(token) = self.line.pop_front() {
+            if let Some(visitor) = self.links.get_mut(&token) {
+                visitor.is_in_line = false;
+                ready.insert(token);
+                break;
+            }
+        }
+        // So that another turn follows.
+        self.ready.extend(self.line.front());
+        ready
     }
 
     fn next_token(&mut self) -> Token {
@@ -125,10 +181,7 @@ impl LinkTable {
         let token = self.next_token();
         let (socket, deadline) =
             (Socket::new(stream, registry, token)?, Some(now + HANDSHAKE_PATIENCE));
-        self.links.insert(
-            token,
-            TcpStoreLink { socket, link: Some(link), end: FarEnd::Stranger, deadline },
-        );
+        self.links.insert(token, TcpStoreLink::new(socket, link, FarEnd::Stranger, deadline));
         self.strangers.insert(token, from.ip());
         Ok(())
     }
@@ -142,7 +195,7 @@ impl LinkTable {
     ) -> io::Result<()> {
         let token = self.next_token();
         let (socket, end) = (dial(address, registry, token)?, FarEnd::Peer(machine, false));
-        let mut link = TcpStoreLink { socket, link: Some(link), end, deadline: None };
+        let mut link = TcpStoreLink::new(socket, link, end, None);
         link.take_output();
         self.links.insert(token, link);
         self.dialled.insert(machine, token);
@@ -209,8 +262,10 @@ impl LinkTable {
         most
     }
 
+    /// The links that have waited too long, or that take more than their machine's share.
     pub fn overdue(&self, now: Duration) -> Vec<Token> {
         let overdue = self.links.iter().filter(|it| it.1.deadline.is_some_and(|at| at <= now));
-        overdue.map(|it| *it.0).collect()
+        let loads = self.links.iter().filter_map(|(token, link)| link.load(*token));
+        overdue.map(|it| *it.0).chain(beyond_their_share(loads.collect())).collect()
     }
 }

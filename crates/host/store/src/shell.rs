@@ -212,7 +212,7 @@ impl StoreShell {
         }
         // Receipts leave before anything else takes the thread's time.
         self.flush();
-        for token in std::mem::take(&mut self.links.ready) {
+        for token in self.links.take_ready() {
             self.pass_job_on();
             if self.hear(token).is_none() {
                 self.drop_link(token);
@@ -303,7 +303,7 @@ impl StoreShell {
         let length = tcp.socket.read(&mut self.buffer[..size]).ok()?;
         let (bytes, has_more) = (&self.buffer[..length], tcp.socket.is_readable());
         if let Some(link) = tcp.link.take_if(|_| is_opening && length > 0) {
-            self.workers.greet(token, link, bytes.to_vec());
+            self.workers.greet(token, Arc::downgrade(&tcp.life), link, bytes.to_vec());
         } else if let Some(link) = &mut tcp.link {
             link.receive(bytes).ok()?;
         }

@@ -3,7 +3,7 @@
 use crate::metrics::StoreMetrics;
 use mio::{Registry, Token, Waker};
 use std::io;
-use std::sync::{Arc, Mutex, mpsc};
+use std::sync::{Arc, Mutex, Weak, mpsc};
 use std::time::Instant;
 use tallyguard_io::spawn_pool;
 use tallyguard_protocol::store_link::{LinkError, StoreLink};
@@ -14,6 +14,8 @@ use tallyguard_store_core::{JobTicket, Shelf, ShelfJob, ShelfOp, ShelfReply, Vol
 const WRITERS: usize = 32;
 const READERS: usize = 16;
 const GREETERS: usize = 2;
+
+type HandshakeStep = (Token, Weak<()>, StoreLink, Vec<u8>);
 
 /// What another thread has for the shell.
 pub(crate) enum WorkerNews {
@@ -73,7 +75,7 @@ impl DiskUser {
 pub(crate) struct StoreWorkers {
     writers: mpsc::Sender<ShelfJob>,
     readers: mpsc::Sender<ShelfJob>,
-    greeters: mpsc::Sender<(Token, StoreLink, Vec<u8>)>,
+    greeters: mpsc::Sender<HandshakeStep>,
 }
 
 impl StoreWorkers {
@@ -85,8 +87,9 @@ impl StoreWorkers {
             }
         };
         let mail = mail.clone();
-        let greet = move |jobs: &mut dyn Iterator<Item = (Token, StoreLink, Vec<u8>)>| {
-            for (token, mut link, bytes) in jobs {
+        let greet = move |jobs: &mut dyn Iterator<Item = HandshakeStep>| {
+            // Callers can come faster than they are greeted, so the queue must lose those that were dropped.
+            for (token, _, mut link, bytes) in jobs.filter(|it| it.1.strong_count() > 0) {
                 let outcome = tallyguard_daemon::contain(|| link.receive(&bytes).map(|()| link));
                 mail.post(WorkerNews::Greeted(
                     token,
@@ -109,8 +112,8 @@ impl StoreWorkers {
         pool.send(job).expect("a panic ends the process");
     }
 
-    /// The link comes back as [`WorkerNews::Greeted`].
-    pub fn greet(&self, token: Token, link: StoreLink, bytes: Vec<u8>) {
-        self.greeters.send((token, link, bytes)).expect("a panic ends the process");
+    /// The link comes back as [`WorkerNews::Greeted`], unless its `life` has ended.
+    pub fn greet(&self, token: Token, life: Weak<()>, link: StoreLink, bytes: Vec<u8>) {
+        self.greeters.send((token, life, link, bytes)).expect("a panic ends the process");
     }
 }

@@ -15,6 +15,7 @@ use crate::authority::Authority;
 use crate::handshake::MAX_HANDSHAKE;
 use crate::ids::PublicKey;
 use crate::keys::Secret;
+use crate::planted::Bug;
 use crate::signed::Untrusted;
 use crate::token::{Credentials, Token};
 use crate::wire::{self, Malformed};
@@ -159,6 +160,14 @@ impl StoreLink {
         }
     }
 
+    /// The bytes that it keeps of a message that is not yet whole.
+    pub fn buffered(&self) -> usize {
+        match &self.phase {
+            LinkPhase::Open(open) => self.partial.len() + open.plain.len(),
+            LinkPhase::Opening(_) | LinkPhase::Ended(_) => self.partial.len(),
+        }
+    }
+
     /// What must be written to the stream.
     pub fn take_output(&mut self) -> Vec<u8> {
         std::mem::take(&mut self.output)
@@ -229,7 +238,9 @@ impl LinkOpening {
             LinkStep::StoreOn(machine) => {
                 let token: Option<Token> = wire::STORE_LINK.decode(payload)?;
                 match token.as_ref().map(attest).transpose()? {
-                    Some(LinkPeer::Store(store)) if store.machine != machine => {
+                    Some(LinkPeer::Store(store))
+                        if store.machine != machine && !Bug::LinkTakesAnyStore.is_planted() =>
+                    {
                         return Err(LinkError::OtherMachine(store.machine));
                     }
                     store @ Some(LinkPeer::Store(_)) => store,

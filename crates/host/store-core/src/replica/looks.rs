@@ -14,6 +14,8 @@ use tallyguard_protocol::ids::Digest;
 
 /// How long a tool's answer waits for the disk, for the scrub, or for a copy that may be only moments behind.
 const COUNT_PATIENCE: Duration = Duration::from_secs(1);
+/// Anyone can ask, and each of the volume's writes looks at all that wait. So older ones are answered at once.
+const MAX_COUNTS: usize = 16;
 
 #[derive(Debug, Default)]
 pub(super) struct DirectoryLooks {
@@ -121,6 +123,7 @@ impl Replica {
         }
         let (look, deadline) = (self.looks.want(), around.now + COUNT_PATIENCE);
         self.counts.push(ToolQuestion { link, cover, head, look, deadline });
+        self.counts.iter_mut().rev().skip(MAX_COUNTS).for_each(|it| it.deadline = around.now);
     }
 
     pub(super) fn answer_tools(&mut self, around: &mut Surroundings, wake: &mut NextWake) {

@@ -34,6 +34,10 @@ impl CheckedFiles {
         self.needs.as_ref().filter(|_| self.first_lacking().is_none())
     }
 
+    pub fn has_the_log(&self) -> bool {
+        self.needs.is_some()
+    }
+
     fn first_lacking(&self) -> Option<Listed> {
         let is_here = |it: &Listed| self.files.get(&it.file).is_some_and(|held| held.0 == *it);
         self.needs.as_ref()?.files().find(|it| !it.file.is_segment() && !is_here(it))

@@ -19,6 +19,9 @@ use tallyguard_layout::{Listed, counter_of};
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::planted::Bug;
 
+/// A log is checked only once it has all come. So a longer one is fetched only if two zones name it.
+const MOST_ON_ONE_STORES_WORD: u64 = 64 << 20;
+
 pub(super) struct HeadSearch {
     head: Digest,
     is_recovered: bool,
@@ -133,6 +136,16 @@ impl HeadSearch {
     }
 
     fn fetch(&mut self, files: &CheckedFiles, links: &mut GroupLinks) {
+        let must_wait = |standing| match standing {
+            StoreStanding::Holds(Some(log))
+                if !files.has_the_log() && log.length > MOST_ON_ONE_STORES_WORD =>
+            {
+                !links.span_two_zones(self.those(|it| it == standing))
+                    && !Bug::OneStoreSizesTheLog.is_planted()
+            }
+            _ => false,
+        };
+        let waiting = self.those(must_wait);
         for (&store, standing) in self.standings.iter_mut().filter(|_| files.whole().is_none()) {
             let (StoreStanding::Holds(log), Some(link)) =
                 (*standing, links.link(store, LinkUse::Main))
@@ -140,7 +153,8 @@ impl HeadSearch {
                 continue;
             };
             match files.wanted(log) {
-                _ if self.fetches.iter().any(|fetch| fetch.1.link == link) => {}
+                _ if waiting.contains(store) || self.fetches.iter().any(|it| it.1.link == link) => {
+                }
                 Some(wanted) => {
                     let read = RangeRead::start(link, wanted.file, files.range_of(wanted), links);
                     self.fetches.push((wanted, read));

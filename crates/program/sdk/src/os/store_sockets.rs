@@ -107,34 +107,32 @@ impl StoreSockets {
         let (store, Some(inbox)) = (event.token().0 % MOST_STORES, self.inbox.get()) else {
             return;
         };
-        let mut event = Some(event);
-        let token = event.map(Event::token);
-        loop {
-            let mut slot = self.slot(store);
-            let SocketSlot { open, complaint } = &mut *slot;
-            let Some(socket) = open.as_mut().filter(|it| Some(it.token) == token) else { return };
-            event.take().into_iter().for_each(|event| socket.socket.note(event));
-            let mut news = SocketNews::default();
-            let read = socket.read(&mut self.buffer.lock().expect("no read panics"), &mut news);
-            if let Err(error) = read
-                && complaint.replace(error.clone()).as_ref() != Some(&error)
-            {
-                tell_host(format_args!("no link to the store at {}: {error}", socket.address));
-            }
-            socket.flush();
-            let (link, has_more) = (socket.link, socket.socket.is_readable());
-            open.take_if(|_| news.has_ended);
-            // The inbox may send.
-            drop(slot);
-            if news.is_newly_up {
-                inbox.link_up(link);
-            }
-            news.messages.into_iter().for_each(|message| inbox.receive(link, message));
-            if news.has_ended {
-                return inbox.link_down(link);
-            } else if !has_more {
-                return;
-            }
+        let mut slot = self.slot(store);
+        let SocketSlot { open, complaint } = &mut *slot;
+        let Some(socket) = open.as_mut().filter(|it| it.token == event.token()) else { return };
+        socket.socket.note(event);
+        let mut news = SocketNews::default();
+        let read = socket.read(&mut self.buffer.lock().expect("no read panics"), &mut news);
+        if let Err(error) = read
+            && complaint.replace(error.clone()).as_ref() != Some(&error)
+        {
+            tell_host(format_args!("no link to the store at {}: {error}", socket.address));
+        }
+        socket.flush();
+        // The rest waits for another event, so a store that never pauses cannot keep the others from being heard.
+        if socket.socket.is_readable() && !news.has_ended {
+            news.has_ended = socket.socket.rearm(&self.registry, socket.token).is_err();
+        }
+        let link = socket.link;
+        open.take_if(|_| news.has_ended);
+        // The inbox may send.
+        drop(slot);
+        if news.is_newly_up {
+            inbox.link_up(link);
+        }
+        news.messages.into_iter().for_each(|message| inbox.receive(link, message));
+        if news.has_ended {
+            inbox.link_down(link);
         }
     }
 }
