@@ -262,7 +262,11 @@ impl Program {
         let launch = boot.launch;
         cx.score.results.boots.refused += u64::from(launch.reason.is_measured());
         let was_honest = matches!(launch.reason, Reason::Return { .. } | Reason::Recovered { .. });
-        cx.score.results.boots.failed += u64::from(was_honest);
+        // With copies, the volume's own standbys may win it first.
+        if was_honest && !(self.homes.is_some() && error.code() == Code::Fenced) {
+            tracing::warn!("program {} failed to boot on its true disk: {error}", self.number);
+            cx.score.results.boots.failed += 1;
+        }
         cx.score.results.fenced += u64::from(error.code() == Code::Fenced);
         match launch.reason {
             Reason::Forgery => {}

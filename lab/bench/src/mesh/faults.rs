@@ -7,6 +7,8 @@ use crate::workload::{Fault, FaultKind, Workload};
 use anyhow::Result;
 use rand::seq::SliceRandom;
 use rustix::process::Signal;
+use std::collections::BTreeSet;
+use std::sync::MutexGuard;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use tallyguard_control::settings::EXIT_REPLACED;
@@ -44,14 +46,29 @@ impl OwnMesh {
     ) -> Result<()> {
         self.cores.enter()?;
         let nodes = self.hostile.nodes();
-        self.note_kills((0..nodes.len()).filter(|&node| nodes[node].cell == cell));
+        let of_cell = (0..nodes.len()).filter(|&node| nodes[node].cell == cell);
+        let victims = self.hold(of_cell, usize::MAX, true);
+        self.recovering().insert(cell);
+        self.note_kills(victims.nodes.iter().copied());
         tracing::info!("cell-recovery takes every node of cell {cell}");
         self.hostile.cut_power_of(cell)?;
         span.wait_out();
         self.hostile.recover_in_place(cell, || {
             tracing::info!("applying the plan");
             before_apply();
-        })
+        })?;
+        self.recovering().remove(&cell);
+        Ok(())
+    }
+
+    fn recovering(&self) -> MutexGuard<'_, BTreeSet<usize>> {
+        self.recovering.lock().expect("no holder of the lock panics")
+    }
+
+    /// Those of `nodes` that no recovery has taken over.
+    fn outside_recoveries(&self, nodes: &[usize]) -> Vec<usize> {
+        let is_free = |&node: &usize| !self.recovering().contains(&self.hostile.nodes()[node].cell);
+        nodes.iter().copied().filter(is_free).collect()
     }
 
     fn afflict_gateways(
@@ -118,7 +135,7 @@ impl OwnMesh {
             _ => return Ok(Duration::ZERO),
         };
         tracing::info!("{} takes nodes {:?}", kind.name(), self.numbers_of(&victims.nodes));
-        self.afflict(&victims.nodes, kind, span)
+        self.afflict(&self.outside_recoveries(&victims.nodes), kind, span)
     }
 
     fn afflict(&self, victims: &[usize], kind: FaultKind, span: &Span) -> Result<Duration> {
@@ -136,7 +153,8 @@ impl OwnMesh {
             });
             ends.into_iter().collect::<Result<()>>()?;
             span.wait_out();
-            return self.restart(victims, |node| mesh.restart(node, disk));
+            return self
+                .restart(&self.outside_recoveries(victims), |node| mesh.restart(node, disk));
         }
         match kind {
             FaultKind::NodePanic { .. } => {

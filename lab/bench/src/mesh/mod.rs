@@ -18,6 +18,7 @@ use crate::workload::{Fault, FaultKind, Mesh, Peers, Workload};
 use anyhow::Result;
 use gateways::Gateway;
 use link_faults::RELAYS;
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -37,6 +38,8 @@ pub struct OwnMesh {
     numbers: Vec<usize>,
     /// How many faults hold each node.
     holds: Mutex<Vec<usize>>,
+    /// The cells that are being recovered. No other fault ends or starts their nodes.
+    recovering: Mutex<BTreeSet<usize>>,
     gateways: Vec<Gateway>,
     gateway_holds: Mutex<Vec<usize>>,
     /// The ways to each cell's nodes, and to the gateways.
@@ -122,6 +125,7 @@ impl OwnMesh {
             hostile,
             holds: Mutex::new(vec![0; numbers.len()]),
             numbers,
+            recovering: Mutex::default(),
             gateway_holds: Mutex::new(vec![0; gateways.len()]),
             gateways,
             to_nodes,
