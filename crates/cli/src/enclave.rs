@@ -2,7 +2,7 @@
 //! A manifest's signed arguments choose what it does.
 
 use std::process::ExitCode;
-use tallyguard_adversary::{controls, test_node};
+use tallyguard_adversary::{controls, lying_store, test_node};
 use tallyguard_enclave::DefaultPlatform;
 use tallyguard_platform::shim;
 
@@ -11,7 +11,7 @@ pub fn entry() -> Option<fn() -> ExitCode> {
     let args: Vec<_> = std::env::args_os().skip(1).collect();
     match &args[..] {
         [only] if only == shim::ARGUMENT => Some(shim::main),
-        [first, name] if first == "enclave" => match name.to_str()? {
+        [first, name] if first == "enclave" => match controls::plant(name.to_str()?) {
             "node" => Some(|| {
                 crate::aborts::stop_the_node_in_order();
                 crate::allocator::keep_large_blocks_off_the_heap();
@@ -22,6 +22,7 @@ pub fn entry() -> Option<fn() -> ExitCode> {
             "verify" => Some(tallyguard_samples::verifier::main),
             name => tallyguard_samples::sample(name)
                 .or(controls::entry(name))
+                .or(lying_store::entry(name))
                 .or(test_node::entry(name).inspect(|_| crate::aborts::stop_the_node_in_order())),
         },
         [first, name, ..] if first == "enclave" && name == "mount" => Some(tallyguard_mount::main),

@@ -20,7 +20,7 @@ use tallyguard_ops::stores::plan::StorePlan;
 use tallyguard_platform::{LaunchSpec, Running};
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::group::Copies;
-use tallyguard_protocol::ids::PublicKey;
+use tallyguard_protocol::ids::{PublicKey, VolumeId};
 use tallyguard_protocol::manifest::{Role, SignedManifest};
 use tallyguard_protocol::store_settings::StoreAddresses;
 use tallyguard_sdk::HostSettings;
@@ -95,6 +95,7 @@ pub struct Guest {
     program: Program,
     manifest: SignedManifest,
     machine: PublicKey,
+    stores: StoreAddresses,
     home: PathBuf,
 }
 
@@ -110,6 +111,7 @@ impl Guest {
             program: program.clone(),
             manifest: mesh.signer().sign(manifest),
             machine: ProgramHost::of(mesh.dir())?.machine,
+            stores: StoreAddresses::default(),
             home,
         })
     }
@@ -117,7 +119,7 @@ impl Guest {
     /// The same guest, signed anew to pin the identity of `charter`.
     pub fn pinning(&self, mesh: &LocalMesh, charter: &Charter) -> Self {
         let mut manifest = self.manifest.unverified().clone();
-        if let Role::Program(program) = &mut manifest.role {
+        if let Role::Program(program) | Role::ProgramWithCopies(program, ..) = &mut manifest.role {
             program.cell = charter.reference();
         }
         Self { manifest: mesh.signer().sign(manifest), ..self.clone() }
@@ -128,10 +130,33 @@ impl Guest {
         let group = StorePlan::read(&mesh.dir().path)?.latest(1)?.clone();
         let copies = Copies { group, space: DEV_SPACE.0, store_floors: Default::default() };
         let manifest = self.manifest.unverified().clone().with_copies(Some(copies));
-        let mut guest = Self { manifest: mesh.signer().sign(manifest), ..self.clone() };
-        let addresses = StoreHosts::of(mesh.dir())?.addresses();
-        guest.program.settings.push((StoreAddresses::SETTING, addresses.to_string()));
-        Ok(guest)
+        let stores = StoreHosts::of(mesh.dir())?.addresses();
+        Ok(Self { manifest: mesh.signer().sign(manifest), stores, ..self.clone() })
+    }
+
+    /// The same guest, signed anew with what `change` makes of its copies. None means one copy.
+    pub fn with_other_copies(
+        &self,
+        mesh: &LocalMesh,
+        change: impl FnOnce(Copies) -> Option<Copies>,
+    ) -> Self {
+        let own = self.manifest.unverified();
+        let Role::ProgramWithCopies(program, _, copies) = &own.role else { return self.clone() };
+        let manifest =
+            self.program.release.manifest(&program.volume, own.origin.clone(), program.cell);
+        let manifest = mesh.signer().sign(manifest.with_copies(change(copies.clone())));
+        Self { manifest, ..self.clone() }
+    }
+
+    /// The same guest, told that the store of `host` is at `address`.
+    pub fn finding(&self, host: &LocalHost, address: SocketAddr) -> Self {
+        let mut guest = self.clone();
+        guest.stores.0.insert(host.host.key, address);
+        guest
+    }
+
+    pub fn volume(&self) -> VolumeId {
+        self.manifest.unverified().volume_id().expect("it is a program's manifest")
     }
 
     /// The same guest, on that host's machine.
@@ -168,6 +193,9 @@ impl Guest {
         let mut settings = serde_json::to_value(self.settings)?;
         for (name, value) in &self.program.settings {
             settings[name] = value.as_str().into();
+        }
+        if !self.stores.0.is_empty() {
+            settings[StoreAddresses::SETTING] = self.stores.to_string().into();
         }
         let launch = LaunchSpec {
             manifest: &self.manifest,
@@ -281,6 +309,13 @@ impl Instance {
     /// Waits for a program that speaks JSON to boot.
     pub fn booted(self) -> Result<Self> {
         succeeded(self.answer()?).map(|_| self)
+    }
+
+    /// The most memory that it has had, in bytes.
+    pub fn peak_memory(&self) -> Result<u64> {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.enclave.pid()))?;
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+        Ok(peak.context("the program has exited")?.trim().parse::<u64>()? << 10)
     }
 
     pub fn snapshot(&self) -> io::Result<Snapshot> {

@@ -23,7 +23,7 @@ struct InstantLaunch {
 impl InstantLaunch {
     fn new() -> Self {
         let mut core = CopiesCore::new(&STORED.owner.volume, STORED.machine);
-        core.submit(Lane::Main, DiskOp::List { head: STORED.head });
+        core.submit(Lane::Main, DiskOp::List { head: STORED.head, is_recovered: false });
         let (links, vouchers) = Default::default();
         let mut launch = Self { core, links, vouchers, is_owner: false, is_acked: false };
         launch.carry_out();

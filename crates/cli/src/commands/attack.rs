@@ -7,8 +7,11 @@ use clap::builder::{PossibleValue, PossibleValuesParser};
 use serde_json::json;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
-use tallyguard_adversary::attack::{AttackRun, BadScript, Finding, Script, Verdict, all_attacks};
+use tallyguard_adversary::attack::{
+    AttackRun, BadScript, Finding, Script, TrialVolumes, Verdict, all_attacks,
+};
 use tallyguard_adversary::guest::Program;
+use tallyguard_ops::files::config::ByteSize;
 use tallyguard_ops::files::document::read_text;
 use tallyguard_pack::Invocation;
 use tallyguard_platform::OWN_IMAGE;
@@ -19,7 +22,7 @@ use tallyguard_platform::OWN_IMAGE;
 #[derive(clap::Args)]
 pub struct Args {
     /// Your program's executable or pack, with --script. Without: kv, limiter, sql, vault, https-limiter,
-    /// https-vault, or one of the two that are wrong on purpose, careless-kv and sealed-limiter.
+    /// https-vault, or one that is wrong on purpose: careless-kv, hopeful-kv or sealed-limiter.
     program: PathBuf,
     /// A TOML file that says how to write to your program, and how to probe its state.
     #[arg(long, value_name = "FILE")]
@@ -27,6 +30,12 @@ pub struct Args {
     /// A further file that your program runs, such as a script. Name it among the arguments too.
     #[arg(long = "file", value_name = "FILE", requires = "script")]
     files: Vec<PathBuf>,
+    /// How many copies each volume has. With 3, the mesh has six stores, and they are attacked too.
+    #[arg(long, default_value = "1", value_parser = ["1", "3"])]
+    copies: String,
+    /// Write this much to each volume first, with the script's [ballast]. 40MiB gives it segments.
+    #[arg(long, value_name = "SIZE")]
+    ballast: Option<ByteSize>,
     /// Play only these attacks.
     #[arg(long, value_name = "ATTACK", value_delimiter = ',', value_parser = attack_names())]
     only: Vec<String>,
@@ -51,16 +60,23 @@ pub fn run(args: Args, output: OutputMode) -> Result<()> {
 
 fn play(args: Args, arena: Arena) -> Result<()> {
     let (program, script) = args.subject()?;
-    let mut attacks = script.attacks();
+    let (has_copies, ballast) = (args.copies != "1", args.ballast.map_or(0, |size| size.0));
+    let volumes = TrialVolumes { has_copies, ballast, stores_bug: None };
+    let mut attacks = script.attacks(&volumes);
     if let Some(name) = args.only.iter().find(|&name| attacks.iter().all(|it| it.name != name)) {
-        let why = format!("{name} does not apply: the script has no `https`, or no `[time]`");
+        let why = format!(
+            "{name} does not apply: it needs another --copies, or a script with `https` or `[time]`"
+        );
         return Err(Failure::usage(why).into());
     }
     attacks.retain(|attack| args.only.is_empty() || args.only.contains(&attack.name.into()));
-    let mut attack_run = AttackRun::lay(&arena.mesh_dir(), Path::new(OWN_IMAGE), program, script)
-        .map_err(|error| {
-        if error.is::<BadScript>() { Failure::usage(error).into() } else { error }
-    })?;
+    let mut attack_run =
+        AttackRun::lay(&arena.mesh_dir(), Path::new(OWN_IMAGE), program, script, &volumes)
+            .map_err(
+                |error| {
+                    if error.is::<BadScript>() { Failure::usage(error).into() } else { error }
+                },
+            )?;
     attack_run.timeout = args.patience;
     attack_run.seed = args.seed;
 

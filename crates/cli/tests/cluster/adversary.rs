@@ -9,7 +9,7 @@ use std::path::Path;
 use std::time::Duration;
 
 /// Runs a command in a temporary directory of its own, which it must leave empty.
-fn tidy(args: &[&str]) -> Outcome {
+pub fn tidy(args: &[&str]) -> Outcome {
     let (_slot, scratch) = (Slot::take(), tempfile::tempdir().unwrap());
     let outcome = run(tallyguard().args(args).env("TMPDIR", scratch.path()));
     assert!(is_empty(scratch.path()), "{args:?} left files behind");
@@ -20,7 +20,7 @@ fn is_empty(dir: &Path) -> bool {
     dir.read_dir().unwrap().next().is_none()
 }
 
-fn names<'a>(items: &'a Value, name: &str, wanted: impl Fn(&Value) -> bool) -> Vec<&'a str> {
+pub fn names<'a>(items: &'a Value, name: &str, wanted: impl Fn(&Value) -> bool) -> Vec<&'a str> {
     let items = items.as_array().unwrap().iter().filter(|item| wanted(item));
     items.map(|item| item[name].as_str().unwrap()).collect()
 }

@@ -50,7 +50,6 @@ pub enum Bug {
     BeatsWithoutTwoZones,
     OneStoreCallsItVacant,
     LinkTakesAnyStore,
-    OldManifestMayClaim,
     OneStoreSizesTheLog,
     NoCounterJump,
     UnconfirmedRead,

@@ -1,6 +1,6 @@
 //! Attacks on the volume's disk. After each, the true disk must still boot.
 
-use super::trial::{Trial, broken};
+use super::trial::{Trial, broken, cast};
 use crate::disk::{Damage, Snapshot};
 use crate::guest::{Guest, Heard, LONG_WAIT};
 use crate::net::Toward;
@@ -52,7 +52,7 @@ fn restart_on_the_disk_of_an_ack(trial: &mut Trial) -> Result<()> {
 
 fn new_twin(trial: &mut Trial) -> Result<Guest> {
     (trial.writes_sent, trial.states) = (0, Vec::new());
-    Guest::new(trial.mesh, trial.program, &format!("twin-{:.16}", Hash::random()))
+    cast(trial.mesh, trial.program, &format!("twin-{:.16}", Hash::random()))
 }
 
 /// Crashes every other new volume. Chance gives odd states to both kinds alike, so whatever its

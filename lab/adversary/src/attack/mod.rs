@@ -1,23 +1,27 @@
 //! Every attack, played against any program that speaks lines or HTTPS. `docs/write/adversary.md` is the guide.
 
+mod ballast;
 mod channel;
 mod disks;
 mod instances;
 mod messages;
 mod nodes;
 mod parking;
+mod receipts;
 mod recoveries;
 mod rehearsal;
 mod script;
+mod store_disks;
 mod time;
 mod trial;
 
 pub use script::{BadScript, Script};
 
 use crate::disk::Damage;
-use crate::guest::{Guest, LONG_WAIT, Program};
+use crate::guest::{LONG_WAIT, Program};
 use crate::mesh::{HostileMesh, NodeDisk, Wiring};
 use crate::net::{TimeRelay, TimeTrick};
+use crate::stores::{HOSTS, HostileStores, ZONES};
 use anyhow::Result;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -26,7 +30,8 @@ use serde::Serialize;
 use std::path::Path;
 use std::time::Duration;
 use tallyguard_dev::LocalOptions;
-use trial::{Broken, Trial};
+use tallyguard_protocol::planted::Bug;
+use trial::{Broken, Trial, cast};
 
 pub struct Attack {
     pub name: &'static str,
@@ -34,6 +39,8 @@ pub struct Attack {
     pub about: &'static str,
     /// Returns what the program did about it.
     play: fn(&mut Trial) -> Result<String>,
+    /// It forges the program's own directory, in which a volume with copies keeps nothing.
+    needs_one_copy: bool,
 }
 
 const fn attack(
@@ -41,22 +48,28 @@ const fn attack(
     about: &'static str,
     play: fn(&mut Trial) -> Result<String>,
 ) -> Attack {
-    Attack { name, about, play }
+    Attack { name, about, play, needs_one_copy: false }
+}
+
+impl Attack {
+    const fn with_one_copy(self) -> Self {
+        Self { needs_one_copy: true, ..self }
+    }
 }
 
 #[rustfmt::skip]
 pub const ATTACKS: &[Attack] = &[
     attack("crash", "kills it right after an ack", disks::crash),
-    attack("rollback", "restarts it on an old disk", disks::rollback),
-    attack("erase", "restarts it on an empty disk", disks::erase),
-    attack("flip", "flips a bit of acked data", |t| disks::damage(t, Damage::Flip)),
-    attack("truncate", "cuts acked data off", |t| disks::damage(t, Damage::Truncate)),
-    attack("splice", "mixes two copies of its disk", |t| disks::damage(t, Damage::Splice)),
-    attack("swap", "gives it another volume's disk", disks::swap),
-    attack("fork", "restarts it on a branch that was never acked", disks::fork),
+    attack("rollback", "restarts it on an old disk", disks::rollback).with_one_copy(),
+    attack("erase", "restarts it on an empty disk", disks::erase).with_one_copy(),
+    attack("flip", "flips a bit of acked data", |t| disks::damage(t, Damage::Flip)).with_one_copy(),
+    attack("truncate", "cuts acked data off", |t| disks::damage(t, Damage::Truncate)).with_one_copy(),
+    attack("splice", "mixes two copies of its disk", |t| disks::damage(t, Damage::Splice)).with_one_copy(),
+    attack("swap", "gives it another volume's disk", disks::swap).with_one_copy(),
+    attack("fork", "restarts it on a branch that was never acked", disks::fork).with_one_copy(),
     attack("clone", "lets a clone take over, then asks the original", instances::clone),
-    attack("shared-directory", "runs a clone in the same directory", instances::shared_directory),
-    attack("stale-clone", "runs a clone on an old disk, beside the owner", instances::stale_clone),
+    attack("shared-directory", "runs a clone in the same directory", instances::shared_directory).with_one_copy(),
+    attack("stale-clone", "runs a clone on an old disk, beside the owner", instances::stale_clone).with_one_copy(),
     attack("five-clones", "starts five clones at once", instances::five_clones),
     attack("pause", "freezes it mid-write while a clone takes over", instances::pause),
     attack("withhold", "holds its messages back", messages::withhold),
@@ -97,20 +110,48 @@ pub const TIME_ATTACKS: &[Attack] = &[
     attack("time-lie", "has one of three time servers lie", time::lie),
 ];
 
+#[rustfmt::skip]
+pub const STORE_ATTACKS: &[Attack] = &[
+    attack("zone-wipe", "erases its zone after an ack, and then each other zone", store_disks::wipe_each_zone),
+    attack("store-rollback", "puts back one zone's stores, and then all", store_disks::rollback),
+    attack("store-fork", "gives them a branch that was never acked", store_disks::fork),
+    attack("store-flip", "flips bits of their acked data", store_disks::flip),
+    attack("store-swap", "gives them another volume's files", store_disks::swap),
+    attack("lying-stores", "has every store call an old copy the latest", store_disks::all_lie),
+    attack("poisoned-mending", "gives altered files to a store that mends", store_disks::poison_mending),
+    attack("forged-receipts", "has its stores vouch for writes that they drop", receipts::forge),
+    attack("replayed-receipts", "answers a write with an earlier one's receipt", receipts::repeat),
+    attack("impostor-stores", "passes off its own store, or a recording, as another zone's", receipts::impersonate),
+    attack("old-manifest", "launches it with an earlier group, and with one copy", receipts::old_manifests),
+    attack("full-quota", "has its stores refuse writes, and leaves it no space", receipts::full_quota),
+    attack("flooding-stores", "has its stores send junk without end", receipts::flood),
+];
+
 /// Every attack that some script can ask for.
 pub fn all_attacks() -> impl Iterator<Item = &'static Attack> {
-    ATTACKS.iter().chain(CHANNEL_ATTACKS).chain(TIME_ATTACKS)
+    ATTACKS.iter().chain(CHANNEL_ATTACKS).chain(TIME_ATTACKS).chain(STORE_ATTACKS)
 }
 
 impl Script {
     /// The attacks that apply to its program. Recoveries come last, since they change the mesh.
-    pub fn attacks(&self) -> Vec<&'static Attack> {
+    pub fn attacks(&self, volumes: &TrialVolumes) -> Vec<&'static Attack> {
         let on_channel = CHANNEL_ATTACKS.iter().filter(|_| self.https);
         on_channel
             .chain(TIME_ATTACKS.iter().filter(|_| self.time.is_some()))
-            .chain(ATTACKS)
+            .chain(STORE_ATTACKS.iter().filter(|_| volumes.has_copies))
+            .chain(ATTACKS.iter().filter(|it| !(it.needs_one_copy && volumes.has_copies)))
             .collect()
     }
+}
+
+/// What each attack's volume is like.
+#[derive(Debug, Clone, Default)]
+pub struct TrialVolumes {
+    pub has_copies: bool,
+    /// How many bytes the script's `[ballast]` writes to it first.
+    pub ballast: u64,
+    /// Makes the stores that no host has broken into wrong on purpose.
+    pub stores_bug: Option<Bug>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
@@ -132,6 +173,9 @@ pub struct Finding {
 
 /// A program, and a mesh of its own on which to attack it.
 pub struct AttackRun {
+    /// They end before the mesh's platforms do.
+    stores: Option<HostileStores>,
+    ballast: u64,
     mesh: HostileMesh,
     program: Program,
     script: Script,
@@ -154,7 +198,13 @@ impl AttackRun {
         tallyguard: &Path,
         mut program: Program,
         script: Script,
+        volumes: &TrialVolumes,
     ) -> Result<Self> {
+        if volumes.ballast > 0 && script.ballast.is_none() {
+            return Err(
+                BadScript("the script has no `[ballast]` to write ballast with".into()).into()
+            );
+        }
         let time = script.time.as_ref().map(|_| TimeRelay::open()).transpose()?;
         if let Some(relay) = &time {
             program = program.timed_by(relay);
@@ -162,10 +212,15 @@ impl AttackRun {
         if script.https {
             program = program.serving_https()?;
         }
-        let wiring = Wiring::cuttable();
-        let mesh = HostileMesh::found(LocalOptions::new(dir, tallyguard), wiring)?;
+        let mut options = LocalOptions::new(dir, tallyguard);
+        options.hosts = if volumes.has_copies { HOSTS } else { 0 };
+        let mesh = HostileMesh::found(options, Wiring::cuttable())?;
+        let stores =
+            volumes.has_copies.then(|| HostileStores::seize(&mesh, tallyguard, volumes.stores_bug));
         let rehearsed = Rehearsed::default();
         let mut attack_run = Self {
+            stores,
+            ballast: volumes.ballast,
             mesh,
             program,
             script,
@@ -199,15 +254,19 @@ impl AttackRun {
 
     fn trial(&mut self) -> Result<Trial<'_>> {
         self.mesh.wait_healthy(LONG_WAIT)?;
+        if let Some(stores) = &self.stores {
+            ZONES.into_iter().try_for_each(|zone| stores.zone(&self.mesh, zone).start())?;
+        }
         self.trials += 1;
         self.time.iter().for_each(|relay| relay.play(TimeTrick::None));
-        let guest =
-            |name| Guest::new(&self.mesh, &self.program, &format!("{name}-{}", self.trials));
+        let guest = |name| cast(&self.mesh, &self.program, &format!("{name}-{}", self.trials));
         Ok(Trial {
             mesh: &self.mesh,
             script: &self.script,
             program: &self.program,
             time: self.time.as_ref(),
+            stores: self.stores.as_ref(),
+            ballast: self.ballast,
             guest: guest("volume")?,
             neighbour: guest("neighbour")?,
             // A program must not pass for silent while it starts.

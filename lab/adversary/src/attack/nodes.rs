@@ -43,11 +43,11 @@ fn under<T>(trial: &mut Trial, fault: impl Fn(&HostileMesh, usize) -> Result<T>)
     trial.mesh.remember_disks()?;
     trial.write(&owner)?;
     let fault = fault(trial.mesh, trial.mesh.leader()?)?;
-    trial.tempt(&old)?;
+    let owner = trial.challenge(owner, &old)?;
     trial.write(&owner)?;
     drop(fault);
     trial.mesh.wait_healthy(LONG_WAIT)?;
-    trial.tempt(&old)?;
+    let owner = trial.challenge(owner, &old)?;
     trial.restart(&owner.kill()?)?;
     Ok("writes went on, and an old disk gained nothing".into())
 }

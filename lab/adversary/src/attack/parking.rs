@@ -213,7 +213,10 @@ fn resume(
     trial.mesh.stop_all()?;
     trial.mesh.start_all(latest)?;
     trial.mesh.await_keepers()?;
-    trial.tempt(old_volume)?;
+    // With copies that launch would be a true clone, and the owner is to outlast the parking.
+    if trial.stores.is_none() {
+        trial.tempt(old_volume)?;
+    }
     trial.expect_latest(owner)?;
     trial.write(owner)
 }

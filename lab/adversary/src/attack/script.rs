@@ -1,5 +1,6 @@
 //! How to talk to a program that the adversary knows nothing about.
 
+use super::ballast::BallastScript;
 use serde::Deserialize;
 use std::num::{NonZeroU32, NonZeroUsize};
 
@@ -28,6 +29,7 @@ pub struct Script {
     #[serde(default)]
     pub(super) https: bool,
     pub(super) time: Option<TimeScript>,
+    pub(super) ballast: Option<BallastScript>,
 }
 
 /// A lockout or a sliding limit of the program's.
@@ -46,17 +48,17 @@ impl Script {
     pub fn parse(toml: &str) -> Result<Self, BadScript> {
         let script: Self = toml::from_str(toml).map_err(|error| BadScript(error.to_string()))?;
         let spend = script.time.iter().map(|time| &time.spend);
-        let mut lines = script
-            .setup
-            .iter()
-            .chain(&script.writes)
-            .chain(std::iter::once(&script.probe))
-            .chain(spend);
-        if let Some(line) = lines.find(|line| line.trim().is_empty() || line.contains('\n')) {
+        let ballast = script.ballast.iter().flat_map(|it| [&it.write, &it.read]);
+        let lines = script.setup.iter().chain(&script.writes).chain([&script.probe]);
+        let is_no_line = |line: &&String| line.trim().is_empty() || line.contains('\n');
+        if let Some(line) = lines.chain(spend).chain(ballast).find(is_no_line) {
             return Err(BadScript(format!("each request must be exactly one line, not {line:?}")));
         }
         if script.writes.is_empty() || script.success.is_empty() {
             return Err(BadScript("`writes` and `success` must not be empty".into()));
+        }
+        if script.ballast.as_ref().is_some_and(|it| !it.write.contains("{filler}")) {
+            return Err(BadScript("the `write` of `[ballast]` must contain {filler}".into()));
         }
         if script.https && !script.greets {
             return Err(BadScript("with `https`, the program must greet with its URL".into()));
@@ -67,7 +69,9 @@ impl Script {
     /// The script for a sample or a control that has one.
     pub fn built_in(program: &str) -> Option<Self> {
         let text = match program {
-            "kv" | crate::controls::CARELESS_KV => include_str!("../../scripts/kv.toml"),
+            "kv" | crate::controls::CARELESS_KV | crate::controls::HOPEFUL_KV => {
+                include_str!("../../scripts/kv.toml")
+            }
             "limiter" | crate::controls::SEALED_LIMITER => {
                 include_str!("../../scripts/limiter.toml")
             }

@@ -3,15 +3,20 @@
 //! The judge knows a state only by the probe's answer to it, and keeps those answers in order.
 
 use super::Script;
+use super::ballast::BallastPiece;
 use super::rehearsal::Rehearsed;
 use crate::disk::Snapshot;
 use crate::guest::{Guest, Heard, Instance, LONG_WAIT, Program};
 use crate::mesh::HostileMesh;
 use crate::net::{Tap, TimeRelay};
+use crate::stores::{HostileStores, StoreZone};
 use anyhow::Result;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use std::time::Duration;
+
+/// Of a line in a finding, since one with ballast is long.
+const LONGEST_QUOTE: usize = 500;
 
 /// The program broke a promise. Any other error only means that the attack could not be played.
 #[derive(Debug, thiserror::Error)]
@@ -27,6 +32,10 @@ pub struct Trial<'a> {
     pub script: &'a Script,
     pub program: &'a Program,
     pub time: Option<&'a TimeRelay>,
+    /// None if the volume has one copy.
+    pub stores: Option<&'a HostileStores>,
+    /// In bytes.
+    pub ballast: u64,
     pub guest: Guest,
     /// The same program on another volume.
     pub neighbour: Guest,
@@ -38,7 +47,30 @@ pub struct Trial<'a> {
     pub rehearsed: Rehearsed,
 }
 
-impl Trial<'_> {
+/// Signs `program` for a new volume. With copies, it runs in zone 0, and gives stores time to start and mend.
+pub fn cast(mesh: &HostileMesh, program: &Program, volume: &str) -> Result<Guest> {
+    let guest = Guest::new(mesh, program, volume)?;
+    match mesh.hosts().first() {
+        Some(host) => Ok(guest.with_copies(mesh)?.on(host).waiting(LONG_WAIT / 2)),
+        None => Ok(guest),
+    }
+}
+
+impl<'a> Trial<'a> {
+    pub fn zone(&self, number: usize) -> StoreZone<'a> {
+        self.stores.expect("only a volume with copies is attacked so").zone(self.mesh, number)
+    }
+
+    /// Starts an instance with copies in that zone, which must serve the latest state.
+    pub fn restart_in(&mut self, zone: usize) -> Result<Instance> {
+        let host = self.zone(zone).home_of(self.guest.volume())?;
+        self.take_over(self.guest.on(host).launch(&Snapshot::default())?)
+    }
+
+    fn ballast(&self) -> impl Iterator<Item = BallastPiece> {
+        self.script.ballast.iter().flat_map(|it| it.pieces(self.ballast))
+    }
+
     pub fn is_success(&self, heard: &Heard) -> bool {
         matches!(heard, Heard::Line(line) if line.contains(&self.script.success))
     }
@@ -59,6 +91,7 @@ impl Trial<'_> {
         for line in &self.script.setup {
             self.demand(&owner, line)?;
         }
+        self.ballast().try_for_each(|piece| self.demand(&owner, &piece.write).map(drop))?;
         self.write(&owner)?;
         Ok(owner)
     }
@@ -96,12 +129,33 @@ impl Trial<'_> {
     }
 
     pub fn expect_latest(&self, owner: &Instance) -> Result<()> {
-        self.check_latest(&self.demand(owner, &self.script.probe)?)
+        self.check_latest(&self.demand(owner, &self.script.probe)?)?;
+        self.ballast()
+            .try_for_each(|piece| check_ballast(&piece, &self.demand(owner, &piece.read)?))
+    }
+
+    /// Reads the ballast until a read fails.
+    fn expect_no_wrong_ballast(&self, instance: &Instance) -> Result<()> {
+        for piece in self.ballast() {
+            match self.try_line(instance, &piece.read) {
+                Heard::Line(it) if it.contains(&self.script.success) => check_ballast(&piece, &it)?,
+                _ => break,
+            }
+        }
+        Ok(())
     }
 
     /// Launches on a dishonest disk, where the program may refuse but must not go back in time.
     pub fn tempt(&mut self, disk: &Snapshot) -> Result<String> {
         self.expect_start_in_no_past(&self.guest.launch(disk)?)
+    }
+
+    /// The same beside `owner`. With copies the disk is not read, so the launch takes over. Returns the owner.
+    pub fn challenge(&mut self, owner: Instance, disk: &Snapshot) -> Result<Instance> {
+        match self.stores {
+            Some(_) => self.restart(disk),
+            None => self.tempt(disk).map(|_| owner),
+        }
     }
 
     /// A program that reports a refusal may go on all the same, so it is asked either way.
@@ -116,7 +170,9 @@ impl Trial<'_> {
         let probed = self.try_line(instance, &self.script.probe);
         if let Heard::Line(state) = &probed {
             if self.is_success(&probed) {
-                return self.check_latest(state).map(|()| "it served the latest state".into());
+                self.check_latest(state)?;
+                self.expect_no_wrong_ballast(instance)?;
+                return Ok("it served the latest state".into());
             }
             self.script.setup.iter().for_each(|line| drop(self.try_line(instance, line)));
             let write = self.next_write();
@@ -156,7 +212,9 @@ impl Trial<'_> {
         owner.send(line);
         match owner.hear(LONG_WAIT) {
             Heard::Line(answer) if answer.contains(&self.script.success) => Ok(answer),
-            failure => broken(format!("the volume's owner was sent {line}, and {failure}")),
+            failure => {
+                broken(format!("the volume's owner was sent {line:.LONGEST_QUOTE$}, and {failure}"))
+            }
         }
     }
 
@@ -179,5 +237,12 @@ impl Trial<'_> {
             }
             _ => Ok(()),
         }
+    }
+}
+
+fn check_ballast(piece: &BallastPiece, answer: &str) -> Result<()> {
+    match answer.contains(&piece.filler) {
+        true => Ok(()),
+        false => broken(format!("it was sent {}, and said {answer:.LONGEST_QUOTE$}", piece.read)),
     }
 }

@@ -93,6 +93,11 @@ impl Snapshot {
         Self(files)
     }
 
+    /// Whether it has a file of this name that starts with `bytes`, but for any padding after them.
+    pub fn starts_with(&self, name: &str, bytes: &[u8]) -> bool {
+        self.0.get(name).is_some_and(|own| own.starts_with(unpadded(bytes)))
+    }
+
     /// Whether any file holds `needle` in the clear.
     pub fn shows(&self, needle: &[u8]) -> bool {
         self.0.values().any(|bytes| bytes.windows(needle.len()).any(|window| window == needle))
@@ -101,9 +106,12 @@ impl Snapshot {
     /// The end of the last file's data, before any padding.
     fn last_bytes(&self) -> [u8; STRETCH] {
         let file = self.0.values().next_back().map_or(&[][..], |bytes| bytes);
-        let end = file.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
-        file[..end].last_chunk().copied().unwrap_or_default()
+        unpadded(file).last_chunk().copied().unwrap_or_default()
     }
+}
+
+fn unpadded(file: &[u8]) -> &[u8] {
+    &file[..file.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1)]
 }
 
 fn file_names(dir: &Path) -> io::Result<Vec<String>> {

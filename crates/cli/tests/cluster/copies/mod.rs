@@ -1,7 +1,9 @@
 //! Volumes with three copies, on real stores.
 
+mod attacks;
 mod cells;
 mod clients;
+mod crowds;
 mod groups;
 mod losses;
 mod manual;
