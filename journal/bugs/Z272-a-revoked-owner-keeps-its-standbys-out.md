@@ -1,6 +1,6 @@
 # An idle owner on a revoked host keeps its standbys out
 
-Status: open
+Status: fixed, by the drain that must follow a revocation
 Found by: reading takeovers beside revocations
 
 **How it showed.** An idle `kv` with copies ran on one host, with a standby on another. Eight seconds after `order revoke-machine`, the owner still ran and the standby still waited.
@@ -9,4 +9,8 @@ A busy owner ends at its next call, and its standby then takes over.
 **Cause.** A revocation leaves the record's owner as it is, so the stores go on taking that launch's beats. An idle owner asks the mesh nothing, so it does not learn that it is shut out.
 A thief need never stop beating.
 
-**A fix to try.** The cell's answer to a store could name no owner if that owner's machine is revoked. The stores would then end its links, as they do after a recovery.
+**Fix.** A standby with a later group than the owner's takes over whatever the beats say. A revoked host must be drained at once in any case, and the same rule deposes an owner on a hostile host that is not revoked.
+
+The cell could instead have named no owner to the stores. But a store reads no head while beats come, so each would have had to poll: 8,000 reads a second for 40,000 volumes, to notice within 30 seconds.
+
+**Tests.** `draining_a_revoked_host_deposes_the_idle_owner_that_still_runs_there` and `a_standby_with_a_later_group_takes_over_from_an_owner_that_goes_on_beating`

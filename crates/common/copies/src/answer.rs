@@ -128,7 +128,8 @@ pub enum Shortfall {
 pub struct Vacancy {
     /// The latest that the store knows of. It is 0 if the volume has never been claimed.
     pub epoch: u64,
-    /// That epoch's owner has left, or was silent both before and after an answer from the mesh.
+    /// That epoch's owner has left, has an earlier group than the standby, or was silent both before and after an
+    /// answer from the mesh.
     pub is_vacant: bool,
 }
 
@@ -170,7 +171,7 @@ pub enum LinkRefusal {
     DiskFailed,
     /// The caller has broken a rule or a limit of this crate.
     BadRequest,
-    /// The head names a later group than the standby's manifest, so that could never take over.
+    /// The head names a later group than the launch's manifest, so that could never claim the volume.
     GroupIsReplaced,
 }
 

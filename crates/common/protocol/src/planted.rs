@@ -149,6 +149,7 @@ pub enum Bug {
     RecoveredHeadNeedsOnlyReceipts,
     EmptyVolumeNamesNoGroup,
     OlderGroupMayClaim,
+    BeatsOutrankALaterGroup,
     StoreLeavesWithoutTheHomes,
     StoreLeavesPastTheHead,
     VacantWithoutTheMesh,

@@ -51,6 +51,7 @@ impl CopiesWorld {
         match error.code() {
             Code::Unavailable => {}
             Code::Fenced => self.reach("An owner was fenced"),
+            Code::VersionTooLow if self.programs[id].volume != self.volume => {}
             _ if self.expects_an_alarm => self.reach("A boot was rightly refused"),
             _ => self.violate(format!("program {id} ended for no good reason: {error}")),
         }

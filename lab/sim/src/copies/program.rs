@@ -47,7 +47,9 @@ pub struct CopiedProgram {
 
 impl CopiesWorld {
     pub fn launch(&mut self, host: usize, purpose: Purpose) -> usize {
-        let id = self.programs.len();
+        let is_member = self.volume.group().zone_of(self.hosts[host].machine).is_some();
+        let (id, host) =
+            (self.programs.len(), if is_member { host } else { self.homes()[host % 3] });
         log!(self, "program {id} starts on host {host}, for {purpose:?}");
         let launch = Launch {
             volume: self.volume.id(),

@@ -2,7 +2,7 @@
 
 use super::signing::{edit_config, json_of, sign};
 use super::{await_copies, with_hosts};
-use crate::support::{BINARY, Mesh, Process, Program, eventually, run, tallyguard};
+use crate::support::{BINARY, Mesh, Process, Program, run, tallyguard};
 use serde_json::{Value, json};
 use std::process::Command;
 
@@ -60,20 +60,30 @@ fn copies_are_counted_in_the_owners_group_and_a_standby_ends_once_its_own_is_rep
     let old_standby = Process::spawn(launch(&mesh, "first", &north).arg("--standby"));
     drain(&mesh, &east);
     sign_as(&mesh, "second", "");
-    let new_home = homes(&mesh)[0].clone();
-    let _new_standby = Process::spawn(launch(&mesh, "second", &new_home).arg("--standby"));
-
-    let count = eventually("the new home has fetched the volume", || {
-        Some(json_of(&mesh, "volume copies ledger")).filter(|it| it["copies"] == 4)
-    });
+    let count = await_copies(&mesh, "ledger", 3);
     assert_eq!([&count["group"], &count["signed_group"]], [1, 2]);
     assert_eq!(outdated(&mesh), json!(["ledger"]));
 
-    let mut successor = Program::start(&mut launch(&mesh, "second", &north)).booted();
+    let mut new_standby = launch(&mesh, "second", &homes(&mesh)[0]);
+    let mut successor = Program::start(new_standby.arg("--standby")).booted();
     assert_eq!(successor.get("key").unwrap(), "value");
     Program::of(old_standby).refused("version_too_low", 5);
     assert_eq!(await_copies(&mesh, "ledger", 3)["group"], 2);
     assert_eq!(outdated(&mesh), json!([]));
+}
+
+#[test]
+fn draining_a_revoked_host_deposes_the_idle_owner_that_still_runs_there() {
+    let mesh = with_hosts(6);
+    sign_as(&mesh, "first", "--space 1GiB");
+    let [east, west, _] = homes(&mesh);
+    let mut idle = Program::start(&mut launch(&mesh, "first", &east)).booted();
+    idle.put("key", "value");
+    json_of(&mesh, &format!("order revoke-machine {east} --yes"));
+    json_of(&mesh, "stores plan");
+    sign_as(&mesh, "second", "");
+    let mut successor = Program::start(launch(&mesh, "second", &west).arg("--standby")).booted();
+    assert_eq!(successor.get("key").unwrap(), "value");
 }
 
 #[test]

@@ -118,7 +118,7 @@ fn a_host_is_drained_and_a_volume_is_given_copies() {
     let acked = load.stop_unharmed()[0].acked;
     assert_says(&operator.rest(), &["signed 2 manifests"]);
     assert_a_unit_serves_the_ledger(&mut operator);
-    assert_says(&operator.shell("on host-22 old || true"), &["names another"]);
+    assert_says(&operator.shell("on host-22 old || true"), &["version_too_low"]);
     // One of the two zones that are left is that of the new host.
     let printed = operator.shell(
         r#"for host in $(homes busy); do ssh $host systemctl stop tallyguard-standby@busy; done

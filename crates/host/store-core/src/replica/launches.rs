@@ -255,6 +255,20 @@ impl Replica {
         self.owed = owed;
     }
 
+    /// Such a launch could claim nothing, and would take a dropped store's old copy for an attack.
+    pub(super) fn refuse_earlier_groups(&mut self, around: &mut Surroundings) {
+        // A frozen store has more to say.
+        let settled = self.heads.trusted().and(self.manifests.settled);
+        let is_outdated = |it: &LinkedLaunch| {
+            (it.question.is_some() || it.watches())
+                && !it.manifest.group_id().may_replace(settled)
+                && !Bug::OlderGroupMayClaim.is_planted()
+        };
+        while let Some((&link, _)) = self.launches.iter().find(|it| is_outdated(it.1)) {
+            self.refuse(link, LinkRefusal::GroupIsReplaced, around);
+        }
+    }
+
     pub(super) fn answer_boots(&mut self, around: &mut Surroundings, wake: &mut NextWake) {
         let is_ready = |it: &BootQuestion| self.heads.has(it.reading) && self.looks.has(it.look);
         let ready = self
@@ -288,12 +302,6 @@ impl Replica {
     }
 
     pub(super) fn tell_standbys(&mut self, around: &mut Surroundings, wake: &mut NextWake) {
-        let settled = self.manifests.settled;
-        let is_outdated =
-            |it: &LinkedLaunch| it.watches() && !it.manifest.group_id().may_replace(settled);
-        while let Some((&link, _)) = self.launches.iter().find(|it| is_outdated(it.1)) {
-            self.refuse(link, LinkRefusal::GroupIsReplaced, around);
-        }
         let Some(head) =
             self.heads.known.filter(|_| self.launches.values().any(LinkedLaunch::watches))
         else {
@@ -305,8 +313,17 @@ impl Replica {
             let owners = self.launches.iter().filter(|it| it.1.is_owner());
             owners.for_each(|(link, _)| around.send(*link, FromStore::Missed));
         }
-        let vacancy = Vacancy { epoch: head.epoch, is_vacant: self.signs == OwnerSigns::Vacant };
+        let owners_group =
+            self.launches.values().find(|it| it.is_owner()).map(|it| it.manifest.group_id());
         for (&link, caller) in &mut self.launches {
+            // The operator wants that owner gone, and a hostile or revoked host need never stop its beats.
+            let is_outranked = owners_group
+                .is_some_and(|it| !it.may_replace(Some(caller.manifest.group_id())))
+                && !Bug::BeatsOutrankALaterGroup.is_planted();
+            let vacancy = Vacancy {
+                epoch: head.epoch,
+                is_vacant: is_outranked || self.signs == OwnerSigns::Vacant,
+            };
             if caller.watch.as_mut().is_some_and(|told| told.replace(vacancy) != Some(vacancy)) {
                 around.send(link, FromStore::Vacancy(vacancy));
             }

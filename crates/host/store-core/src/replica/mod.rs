@@ -269,6 +269,7 @@ impl Replica {
         }
         self.sweep(around, wake);
         self.do_chores(around, wake);
+        self.refuse_earlier_groups(around);
         self.answer_boots(around, wake);
         self.tell_standbys(around, wake);
         self.forget_old_records(around.now, wake);

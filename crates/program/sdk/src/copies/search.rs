@@ -174,8 +174,9 @@ impl HeadSearch {
     /// ends `unavailable`: a store that is silent or mending may have it.
     pub fn failure(&self, links: &GroupLinks) -> Option<Error> {
         use Shortfall::{Behind, Damaged, Frozen, Nothing, Spare};
-        // Only the mesh's own word may end the boot as `destroyed`.
-        if links.span_two_zones(links.those(|it| it.refusal == Some(LinkRefusal::Destroyed))) {
+        // The mesh's own word then says whether the volume is destroyed, or has another owner.
+        let is_final = |why| matches!(why, LinkRefusal::Destroyed | LinkRefusal::GroupIsReplaced);
+        if links.span_two_zones(links.those(|it| it.refusal.is_some_and(is_final))) {
             return Some(Error::Unavailable(Stall::Contested));
         }
         let without = self.those(|standing| {

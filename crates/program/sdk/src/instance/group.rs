@@ -24,10 +24,10 @@ pub(super) fn check_group(own: Option<GroupId>, stored: Option<GroupId>) -> Resu
     )))
 }
 
-/// For a standby, which loads no head while it waits, and so has only the stores' word.
+/// For a launch that has only the stores' word, since they no longer give it the head.
 pub(super) fn group_is_replaced() -> Error {
     Refusal::VersionTooLow.because(
-        "the volume has gone to a later group of stores than this manifest names, so this standby \
-         could not take over; launch it with the volume's new manifest",
+        "the volume has gone to a later group of stores than this manifest names; launch it with \
+         the volume's new manifest",
     )
 }

@@ -1,5 +1,5 @@
 //! What an instance with copies does at its stores' word. That can prompt a request to the mesh, or
-//! end a standby, but never change the volume.
+//! end a launch that has not claimed, but never change the volume.
 
 use super::Instance;
 use super::group::group_is_replaced;
@@ -18,7 +18,7 @@ pub enum StoresWord {
     Fetching,
     /// The volume may have a new owner or be destroyed, or the mesh may have begun to answer again.
     AskTheMesh,
-    /// Stores in two zones say that the head names a later group than a standby's.
+    /// Stores in two zones say that the head names a later group than this launch's.
     GroupIsReplaced,
 }
 

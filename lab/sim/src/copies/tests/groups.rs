@@ -63,6 +63,58 @@ fn a_standby_ends_as_soon_as_the_head_names_a_later_group() {
     });
 }
 
+#[test]
+fn a_standby_with_a_later_group_takes_over_from_an_owner_that_goes_on_beating() {
+    holds_on_six(&[Bug::BeatsOutrankALaterGroup], "no successor", |world| {
+        world.volume = signed_for(1, &[0, 1, 2]);
+        let (owner, _) = world.serve()?;
+        world.volume = signed_for(2, &[3, 1, 2]);
+        world.expect_one_takeover(owner, ms(2000))
+    });
+}
+
+impl CopiesWorld {
+    /// Replaces the host of one zone after another, whenever the tools would allow that.
+    fn keep_draining(&mut self) {
+        let (group, homes) = (self.volume.group_id(), self.homes());
+        let names_it = |home: &usize| {
+            let needs = self.stores.shelf(*home).verify(self.volume.id(), self.mesh.record.digest);
+            needs.is_ok_and(|it| it.inventory.group == Some(group))
+        };
+        if self.now < self.plan.chaos {
+            if homes.iter().any(names_it) {
+                let (mut hosts, zone) = (homes.map(|it| it as u64), self.rng.within(0..3));
+                hosts[zone] = (hosts[zone] + 3) % 6;
+                self.volume = signed_for(group.number + 1, &hosts);
+                self.launch(hosts[zone] as usize, Purpose::Standby);
+            }
+            let delay = self.rng.up_to(self.plan.chaos / 4);
+            self.after(delay, Self::keep_draining);
+        }
+    }
+}
+
+#[test]
+fn volumes_keep_their_promises_and_mend_while_their_hosts_are_drained_among_all_the_faults() {
+    let seeds = std::env::var("DRAIN_SEEDS").map_or(60, |it| it.parse().unwrap());
+    let mut drains = 0;
+    // In that one, a standby that is three groups behind meets only stores that lack the head or lie.
+    for seed in (0..seeds).chain([1455]) {
+        let plan = |rng: &mut SeededRng| CopiesPlan { hosts: 6, ..CopiesPlan::draw(rng) };
+        let (world, checked) = run_with(seed, plan, |world| {
+            world.volume = signed_for(1, &[0, 1, 2]);
+            world.keep_draining();
+            world.chaos()?;
+            // The faults may have ended every launch with the last manifest.
+            world.launch(0, Purpose::Standby);
+            world.calm()
+        });
+        assert_eq!(checked, Ok(()), "seed {seed}");
+        drains += world.volume.group_id().number - 1;
+    }
+    assert!(u64::from(drains) > 2 * seeds, "only {drains} drains");
+}
+
 /// Any two stores in different zones take the writes that the recovery loses. The other four have the
 /// head that it goes back to, or nothing if it loses the whole record.
 #[test]
