@@ -28,7 +28,31 @@ type Script = fn(&mut CopiesWorld) -> Checked;
 fn volumes_with_copies_keep_their_promises_and_mend() {
     let summary = sweep_copies(SEEDS);
     assert!(summary.failures.is_empty(), "{summary}");
-    assert_eq!(summary.hard_states.len(), 15, "{summary}");
+    let others = summary.hard_states.keys().filter(|state| **state != ENDED_MID_MERGE);
+    assert_eq!(others.count(), 14, "{summary}");
+}
+
+/// Only about one seed in 400 reaches this by chance.
+const ENDED_MID_MERGE: &str = "An owner ended in the middle of a merge";
+
+#[test]
+fn so_they_do_if_the_owner_ends_in_the_middle_of_a_merge() {
+    holds(|world| {
+        (world.plan.options.spills, world.plan.widest_value) = (SpillLimits::scaled_to(2000), 700);
+        // So a segment has several pieces.
+        world.plan.options.spills.sizes.least_segment = 2000;
+        world.start_traffic(FOR_GOOD);
+        while !world.reached.contains(ENDED_MID_MERGE) {
+            if world.now > PATIENCE {
+                return Err("no merge was seen between two pieces".into());
+            }
+            world.run_for(world.plan.hop / 2)?;
+            let merging = world.owner().filter(|&id| world.programs[id].is_merging);
+            merging.into_iter().for_each(|id| world.kill(id));
+        }
+        world.traffic_until = world.now;
+        world.calm()
+    });
 }
 
 #[test]
