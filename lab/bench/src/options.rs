@@ -213,9 +213,16 @@ impl Options {
         let needed = (rate / RATE_OF_A_GATEWAY).ceil().clamp(2.0, 8.0) as usize;
         // With a delay between zones, each zone has as many as the next.
         let zones = if workload.zone_rtt().is_zero() { 1 } else { workload.mesh.zones };
-        let default = if is_small { 0 } else { needed.next_multiple_of(zones) };
         let taken = workload.faults.iter().filter_map(|fault| fault.kind.gateways()).max();
         // As the manual asks of operators, those that survive can carry the load.
+        let loses_a_zone = workload
+            .faults
+            .iter()
+            .any(|fault| matches!(fault.kind, FaultKind::HostLoss(loss) if loss.zone.is_some()));
+        let default = match workload.mesh.zones {
+            zones @ 2.. if loses_a_zone => needed.div_ceil(zones - 1) * zones,
+            _ => needed.next_multiple_of(zones),
+        };
         let default = if is_small { 0 } else { default + taken.unwrap_or(0) };
         self.gateways.unwrap_or(default).max(taken.map_or(0, |count| count + SURVIVING_GATEWAYS))
     }
