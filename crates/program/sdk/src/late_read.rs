@@ -1,7 +1,7 @@
 //! A call's reading of the disk, which goes on after the call has returned.
 
 use crate::Error;
-use crate::driver::Driver;
+use crate::driver::{Driver, LookupEnd};
 use crate::instance::Ticket;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Poll, Waker};
@@ -27,22 +27,17 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl<T: Clone + Send + 'static> ReadProgress<T> {
-    pub fn start(
-        driver: &Arc<Driver>,
-        task: impl FnOnce(&Arc<Driver>) -> T + Send + 'static,
-    ) -> Arc<Self> {
-        let progress = Arc::new(Self(Mutex::new(ReadStage::Reading(None))));
-        let (own, shared) = (driver.clone(), progress.clone());
-        driver.read_on_pool(move || {
-            let ended = ReadStage::Ended(task(&own));
-            // The caller may be about to drop its last handle, and expect the volume to be gone.
-            drop(own);
-            let before = std::mem::replace(&mut *lock(&shared.0), ended);
+    pub fn new() -> Arc<Self> {
+        Arc::new(Self(Mutex::new(ReadStage::Reading(None))))
+    }
+
+    pub fn ending(self: Arc<Self>, outcome: T) -> LookupEnd {
+        Box::new(move || {
+            let before = std::mem::replace(&mut *lock(&self.0), ReadStage::Ended(outcome));
             if let ReadStage::Reading(Some(waiter)) = before {
                 waiter.wake();
             }
-        });
-        progress
+        })
     }
 
     pub fn poll(&self, waker: &Waker) -> Poll<T> {
@@ -57,20 +52,34 @@ impl<T: Clone + Send + 'static> ReadProgress<T> {
 }
 
 impl<T: Send + 'static> LateRead<T> {
-    /// Runs `read` on the volume's pool, for the call that has `ticket`.
+    /// For the call that has `ticket`, with the function that takes what was read.
+    pub fn new(
+        ticket: Ticket,
+    ) -> (Self, impl FnOnce(&Arc<Driver>, Result<T, Error>) -> LookupEnd + Send) {
+        let (progress, result) = (ReadProgress::new(), Arc::new(Mutex::new(None)));
+        let (shared, slot) = (progress.clone(), result.clone());
+        let finish = move |driver: &Arc<Driver>, read| {
+            shared.ending(driver.confirming(read, ticket).map(|(result, ticket)| {
+                *lock(&slot) = Some(result);
+                ticket
+            }))
+        };
+        (Self { progress, result }, finish)
+    }
+
+    /// Runs `read` on the volume's pool.
     pub fn start(
         driver: &Arc<Driver>,
         ticket: Ticket,
         read: impl FnOnce(&Arc<Driver>) -> Result<T, Error> + Send + 'static,
     ) -> Self {
-        let result = Arc::new(Mutex::new(None));
-        let slot = result.clone();
-        let progress = ReadProgress::start(driver, move |driver| {
-            let (result, ticket) = driver.confirming(read(driver), ticket)?;
-            *lock(&slot) = Some(result);
-            Ok(ticket)
+        let ((late, finish), own) = (Self::new(ticket), driver.clone());
+        driver.read_on_pool(move || {
+            let end = finish(&own, read(&own));
+            drop(own);
+            end();
         });
-        Self { progress, result }
+        late
     }
 }
 

@@ -1,6 +1,6 @@
 //! The reads that have no closure: gets and scans. So they can wait for the disk on another thread.
 
-use crate::driver::Driver;
+use crate::driver::{Driver, MissedLookup};
 use crate::late_read::LateRead;
 use crate::limits::{self, MAX_BORROWED, MAX_PAGE};
 use crate::segment::SortedPage;
@@ -45,10 +45,15 @@ impl Driver {
         if let Ok(found) = runs.find(self.reader_of(&runs).without_waiting(), key) {
             return Pending::read(self, Ok((Ok(copy_value(found)), ticket)));
         }
-        let key = Wiped(key.to_vec());
-        let read =
-            move |driver: &Arc<Self>| Ok(copy_value(runs.find(driver.reader_of(&runs), &key)?));
-        Pending::late(self, ticket, LateRead::start(self, ticket, read))
+        let (late, finish) = LateRead::new(ticket);
+        self.look_up_later(MissedLookup {
+            runs,
+            key: Wiped(key.to_vec()),
+            finish: Box::new(|driver, found| {
+                finish(driver, found.map(copy_value).map_err(Error::from))
+            }),
+        });
+        Pending::late(self, ticket, late)
     }
 
     pub(crate) fn scan(self: &Arc<Self>, range: KeyRange, thread: MissThread) -> Pending<Pairs> {

@@ -1,6 +1,6 @@
 //! Reading keys' blocks into the cache, so that a closure need not wait for them.
 
-use crate::driver::Driver;
+use crate::driver::{Driver, MissedLookup};
 use crate::late_read::ReadProgress;
 use crate::segment::SegmentReader;
 use crate::wiped::Wiped;
@@ -8,8 +8,9 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-/// Many keys are shared among this many threads.
-const MOST_TASKS: usize = 8;
+/// For this many keys, the caller reads the blocks that are at hand. That takes less time than to wake a thread for
+/// each, and under a millisecond in all.
+const MOST_AT_ONCE: usize = 64;
 
 /// Resolves when the blocks of some keys are in the cache, or have failed to get there. The call that needs
 /// one meets the same failure, and reports it. Dropping this cancels nothing.
@@ -22,18 +23,21 @@ impl Prefetch {
             state.instance.store().ok().filter(|store| store.runs().is_layered()).cloned()
         });
         let Some(store) = layered else { return Self::default() };
-        let in_memory = SegmentReader::in_memory(driver.reader_of(store.runs()).cache);
-        let misses = keys.filter(|key| store.find(in_memory, key.as_ref()).is_err());
-        let misses = Vec::from_iter(misses.map(|key| Wiped(key.as_ref().to_vec())));
-        let task = |keys: &[Wiped]| {
-            let (runs, keys) = (store.runs().clone(), keys.to_vec());
-            ReadProgress::start(driver, move |driver| {
-                let _ = keys
-                    .iter()
-                    .try_for_each(|key| runs.find(driver.reader_of(&runs), key).map(drop));
-            })
+        let prompt = driver.reader_of(store.runs()).without_waiting();
+        let start = |key: &[u8]| {
+            let (progress, runs, key) =
+                (ReadProgress::new(), store.runs().clone(), Wiped(key.into()));
+            let shared = progress.clone();
+            let finish = Box::new(|_: &_, _| shared.ending(()));
+            driver.look_up_later(MissedLookup { runs, key, finish });
+            progress
         };
-        Self(misses.chunks(misses.len().div_ceil(MOST_TASKS).max(1)).map(task).collect())
+        let misses = (0..).zip(keys).filter(|(at, key)| {
+            let reader =
+                if *at < MOST_AT_ONCE { prompt } else { SegmentReader::in_memory(prompt.cache) };
+            store.find(reader, key.as_ref()).is_err()
+        });
+        Self(misses.map(|(_, key)| start(key.as_ref())).collect())
     }
 
     /// Blocks this thread until it resolves.

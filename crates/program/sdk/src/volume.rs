@@ -186,7 +186,7 @@ impl Volume {
         self.driver.may_spill
     }
 
-    /// Starts to read the blocks of `keys` into the cache, on other threads. It asks the mesh nothing, and for a
+    /// Starts to read the blocks of `keys` into the cache, and waits for no disk. It asks the mesh nothing, and for a
     /// volume that is all in memory it does nothing.
     pub fn prefetch(&self, keys: impl IntoIterator<Item: AsRef<[u8]>>) -> Prefetch {
         Prefetch::start(&self.driver, keys.into_iter())

@@ -4,7 +4,7 @@ use super::core::CopiesCore;
 use super::links::{BlockTicket, CopiesOutput, StoreLinkId};
 use crate::disk::{DiskOp, DiskResult, FileName, News};
 use crate::instance::StoresWord;
-use crate::{Completion, Disk, Error, Inbox, Options};
+use crate::{BlockAddress, Completion, Disk, Error, Inbox, Options};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
@@ -19,6 +19,8 @@ use tallyguard_protocol::token::Credentials;
 const HEDGE_AFTER: Duration = Duration::from_millis(4);
 /// And this much more for each byte, which is 100 MB a second.
 const HEDGE_AFTER_A_BYTE: Duration = Duration::from_nanos(10);
+/// Blocks that are read together wait for each other for this many doublings of that time.
+const HEDGES_TOGETHER: usize = 4;
 
 /// Carries one launch's messages to the stores of its group, and back.
 ///
@@ -217,6 +219,45 @@ impl Disk for CopiesDisk {
             state.core.hedge(ticket);
             patience *= 2;
         }
+    }
+
+    fn can_read_together(&self) -> bool {
+        true
+    }
+
+    fn read_together(&self, wanted: &[BlockAddress]) -> Vec<Option<Vec<u8>>> {
+        let bytes = wanted.iter().fold(0_u32, |sum, it| sum.saturating_add(it.length));
+        let mut patience = HEDGE_AFTER + HEDGE_AFTER_A_BYTE * bytes;
+        let (mut blocks, mut state) = (vec![None; wanted.len()], self.0.lock());
+        let mut awaited = Vec::from_iter(wanted.iter().enumerate().map(|(at, it)| {
+            let ticket = state.core.read_block(it.file, it.offset, it.length, it.hash);
+            let (reader, answer) = mpsc::sync_channel(1);
+            state.readers.insert(ticket, reader);
+            (at, ticket, answer)
+        }));
+        for hedges in 0..=HEDGES_TOGETHER {
+            self.0.carry_out(&mut state);
+            drop(state);
+            let until = Instant::now() + patience;
+            // The last comes last, so this thread mostly sleeps once.
+            awaited.reverse();
+            awaited.retain(|(at, _, answer)| {
+                let result = answer.recv_timeout(until.saturating_duration_since(Instant::now()));
+                result.map(|block| blocks[*at] = block.ok()).is_err()
+            });
+            if awaited.is_empty() {
+                break;
+            }
+            (state, patience) = (self.0.lock(), 2 * patience);
+            for &(_, ticket, _) in &awaited {
+                if hedges < HEDGES_TOGETHER {
+                    state.core.hedge(ticket);
+                } else if state.readers.remove(&ticket).is_some() {
+                    state.core.give_up(ticket);
+                }
+            }
+        }
+        blocks
     }
 }
 

@@ -12,7 +12,7 @@ use tallyguard_protocol::ids::Hash;
 const MOST_HELPERS: usize = 7;
 
 impl Driver {
-    fn segments(&self) -> &dyn Disk {
+    pub(super) fn segments(&self) -> &dyn Disk {
         self.disk.as_deref().expect("only a store has segments")
     }
 }
@@ -35,7 +35,12 @@ impl BlockSource for Arc<Driver> {
 
     /// The caller reads too, so it waits only for reads that have begun, however busy the pool is.
     fn read_blocks(&self, wanted: &[BlockAddress]) -> Vec<io::Result<Vec<u8>>> {
-        let mut blocks = Vec::from_iter(wanted.iter().map(|it| self.block_at_hand(*it)));
+        let quick = match self.segments().can_read_together() {
+            true => self.segments().read_together(wanted),
+            false => wanted.iter().map(|it| self.block_at_hand(*it).ok()).collect(),
+        };
+        let lacks = || io::ErrorKind::WouldBlock.into();
+        let mut blocks = Vec::from_iter(quick.into_iter().map(|block| block.ok_or_else(lacks)));
         let lacking = wanted.iter().copied().enumerate().filter(|(at, _)| blocks[*at].is_err());
         let (sender, results) = mpsc::channel();
         let shared = Arc::new(SharedReads { wanted: lacking.collect(), next: 0.into(), sender });

@@ -2,6 +2,7 @@
 
 use super::{Driver, DriverState};
 use crate::disk::{DiskOp, DiskResult, FileName, Lane, News};
+use crate::segment::BlockAddress;
 use std::io;
 use std::sync::Weak;
 use std::task::{Poll, Waker};
@@ -79,6 +80,19 @@ pub trait Disk: Send + Sync + 'static {
     /// be calling. With None, [`Self::read_block`] is called on another thread, which costs more than the read.
     fn block_at_hand(&self, _file: FileName, _offset: u32, _length: u32) -> Option<Vec<u8>> {
         None
+    }
+
+    /// Whether it has [`Self::read_together`], which then costs less than a thread for each block.
+    #[doc(hidden)]
+    fn can_read_together(&self) -> bool {
+        false
+    }
+
+    /// Reads these at the same time, and blocks for a moment at most. Any that it gives None for is then asked of
+    /// [`Self::read_block`].
+    #[doc(hidden)]
+    fn read_together(&self, wanted: &[BlockAddress]) -> Vec<Option<Vec<u8>>> {
+        vec![None; wanted.len()]
     }
 }
 

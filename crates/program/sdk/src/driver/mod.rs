@@ -9,12 +9,14 @@ mod jobs;
 mod joining;
 mod lateness;
 mod lock;
+mod misses;
 mod pool;
 mod reads;
 mod turn;
 
 pub(crate) use host::sleep_until;
 pub use host::{Completion, Disk, Inbox, Link};
+pub(crate) use misses::{LookupEnd, MissedLookup};
 pub(crate) use reads::{RevocableStore, TakenCall};
 pub(crate) use turn::HeldTurn;
 

@@ -1,5 +1,6 @@
 //! Reading a large volume: a call takes a snapshot under the lock, and reads the disk outside it.
 
+use super::misses::MissQueue;
 use super::pool::ReadPool;
 use super::{Driver, DriverState};
 use crate::instance::{CallKind, Ticket};
@@ -19,6 +20,7 @@ thread_local! {
 pub(super) struct ReadAids {
     cache: BlockCache,
     pool: ReadPool,
+    pub misses: MissQueue,
 }
 
 /// A snapshot that is wiped when its instance ends, though its holder keeps it.
@@ -45,9 +47,12 @@ impl Drop for BodyMark {
 }
 
 impl Driver {
-    fn aids(&self) -> &ReadAids {
-        let new =
-            || ReadAids { cache: BlockCache::new(self.cache_bytes), pool: ReadPool::default() };
+    pub(super) fn aids(&self) -> &ReadAids {
+        let new = || ReadAids {
+            cache: BlockCache::new(self.cache_bytes),
+            pool: ReadPool::default(),
+            misses: MissQueue::default(),
+        };
         self.read_aids.get_or_init(|| Box::new(new()))
     }
 

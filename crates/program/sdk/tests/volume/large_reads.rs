@@ -13,8 +13,8 @@ use tallyguard_sdk::limits::MAX_BORROWED;
 use tallyguard_sdk::protocol::Hash;
 use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
 use tallyguard_sdk::{
-    Code, Completion, Disk, DiskOp, Error, FileName, KeyRange, Options, Pairs, ScanPage,
-    SpillLimits, Stall, Volume, blocking,
+    BlockAddress, Code, Completion, Disk, DiskOp, Error, FileName, KeyRange, Options, Pairs,
+    ScanPage, SpillLimits, Stall, Volume, blocking,
 };
 
 /// What the disk does to the reads of calls. Those of merges and the scrub always pass.
@@ -27,6 +27,8 @@ struct Reads {
     is_full: bool,
     /// If it has blocks at hand, the bits that it flips in the last byte of each.
     at_hand: Option<u8>,
+    /// The same, if it reads blocks together.
+    together: Option<u8>,
 }
 
 #[derive(Clone, Default)]
@@ -78,6 +80,22 @@ impl Disk for TrickyDisk {
         let mut block = self.0.read_block(file, offset, length, Hash([0; 32])).ok()?;
         *block.last_mut()? ^= change;
         Some(block)
+    }
+
+    fn can_read_together(&self) -> bool {
+        self.change(|reads| reads.together.is_some())
+    }
+
+    /// It counts as one read, and leaves out what a failure would spoil.
+    fn read_together(&self, wanted: &[BlockAddress]) -> Vec<Option<Vec<u8>>> {
+        self.change(|reads| reads.begun += 1);
+        let reads = self.1.1.wait_while(self.1.0.lock().unwrap(), |reads| reads.are_held).unwrap();
+        let read = |it: &BlockAddress| {
+            let mut block = self.0.read_block(it.file, it.offset, it.length, it.hash).ok()?;
+            *block.last_mut()? ^= reads.together?;
+            reads.failure.is_none().then_some(block)
+        };
+        wanted.iter().map(read).collect()
     }
 }
 
@@ -391,4 +409,25 @@ fn a_scan_in_small_pages_reads_each_span_once() {
     assert!((0..2000).map(|at| vec![at as u8; 100]).eq(found.into_iter().map(|it| it.1)));
     let reads = disk.change(|reads| reads.begun);
     assert!(reads < 60, "{reads}");
+}
+
+#[test]
+fn gets_that_miss_together_share_their_reads_and_each_fails_by_itself() {
+    let (_mesh, disk, volume) = spilled(0);
+    let get_all = || {
+        disk.hold();
+        let gets = Vec::from_iter((0..200).map(|at| volume.get(format!("z{}", at % 50))));
+        disk.change(|reads| reads.are_held = false);
+        Vec::from_iter(gets.into_iter().map(|get| get.wait().map_err(|it| it.code())))
+    };
+    let right = Vec::from_iter((0..200).map(|at| Ok((at % 50 < 40).then(|| vec![0; 1000]))));
+    disk.change(|reads| reads.together = Some(0));
+    assert_eq!(get_all(), right);
+    let reads = disk.change(|reads| reads.begun);
+    assert!((1..150).contains(&reads), "{reads}");
+    // Wrong bytes are not used, and each get then reads by itself.
+    disk.change(|reads| reads.together = Some(1));
+    assert_eq!(get_all(), right);
+    disk.change(|reads| (reads.together, reads.failure) = (Some(0), Some(ErrorKind::TimedOut)));
+    assert_eq!(get_all()[..30], [const { Err(Code::Unavailable) }; 30]);
 }
