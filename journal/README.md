@@ -24,6 +24,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Foreign keys in SQLAlchemy](foreign-keys-in-sqlalchemy.md) | How long does a migration's `OFF` last? |
 | | [How a failed transaction of savepoints ends](failed-savepoints.md) | Which `RELEASE` is the last, if a program may repeat one? |
 | | [One gate above SQLite](sql-engine.md) | How can no SQL call report an unsaved write, whatever the program does? |
+| | [Fast reads](fast-reads.md) | What kept a large volume at an eighth of plain SQLite's rate of reads? |
 | | [SQL on a large volume](large-sql.md) | How does a transaction of any size commit, and a cursor stream? |
 | | [Databases from another SQLite](other-sqlite-versions.md) | How is an index mended that no transaction could rebuild, and what else differs between versions? |
 | | [Setting another SQLite's indexes aside](setting-indexes-aside.md) | How is every statement kept off an unchecked index, and how is one rebuilt that no transaction could overwrite? |

@@ -49,9 +49,8 @@ time on one disk, and the machine had 2 to 6 times as many busy threads as cores
 | Uneven reads | 1,700 | 790 | 8,000 | 6,900 |
 | Peak memory, MiB | 528 | 599 | 140 | 300 |
 
-The last row includes up to 256 MiB of answers that the readers had in flight, which the other two engines never hold. **Reads are the worst gap,** at an eighth of SQLite's where the
-target is a half, and nothing has been done about it yet. Each async miss looks in the cache, wakes a thread of the pool, looks again, and wakes its caller. Each read also takes the
-volume's lock at least twice. Time it on a quiet machine before changing either.
+The last row includes up to 256 MiB of answers that the readers had in flight, which the other two engines never hold. **Reads were the worst gap,** at an eighth of SQLite's where the
+target is a half. [They have their own page](fast-reads.md).
 
 ## What went wrong
 
@@ -63,4 +62,4 @@ volume's lock at least twice. Time it on a quiet machine before changing either.
 
 - A transaction's miss blocks its thread, which under `asyncio` is the event loop. Its body runs at the call and only once, so it cannot be run again after a fetch. `prefetch` avoids the wait.
 - A read from a local disk that hangs has no timeout.
-- The oldest run has no filters, so each look for an absent key reads one block.
+- The oldest run has no filters, so the first look for an absent key reads one block.

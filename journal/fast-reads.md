@@ -1,0 +1,56 @@
+# Reads of a large volume, from many callers
+
+## The problem
+
+Eight threads that read uneven keys from a volume of 1 GB got an eighth of plain SQLite's rate. The target was a half, at 10 GB, with every byte still checked and every read still confirmed.
+[The first account](segments.md#first-figures) blamed the hand-over of each miss to a pool of threads.
+
+## The roofline
+
+A miss reads a block of 4 KiB, and at 10 GB often an index block too, since the indexes take 145 MB. From the kernel's cache, a block costs about 1.2 µs to read, 1.4 to hash, 0.6 to decrypt
+and 0.3 to allocate and wipe. By Zipf's law a third to a half of the reads miss. So a read needs 2 to 4 µs, and eight threads could do two million a second. A confirmation can be shared by any number of reads.
+Plain SQLite takes 8 µs a read on the same machine.
+
+Two costs of a virtual machine matter more than any of those. To put a thread to sleep and wake it takes 15 to 30 µs, and a load that misses the processor's caches about a quarter of one.
+
+## What each change gained
+
+These are reads a second from [the `rivals` example](../lab/bench/examples/rivals/main.rs), at 1 GB of 100-byte values, on 16 cores of an otherwise quiet machine. Each row adds to those above it.
+
+| Change | Key-value | Sealed SQL |
+|---|---|---|
+| Before | 123,000, 207,000, 95,000 | 48,000, at 500 MB on a busy machine |
+| A miss reads the kernel's cache on the caller's thread, with `RWF_NOWAIT` | 97,000, 96,000, 134,000 | |
+| Reads join a snapshot, and take the volume's lock neither to begin nor to end. The cache's locks are shared. | 441,000, 486,000, 463,000 | 270,000, 236,000, 301,000 |
+| The cache keeps answers, and filters and indexes are searched under its lock | 487,000, under `perf` | 315,000 |
+| The table has a filter. Blocks end past 4 KiB. The cache spins before it sleeps. SQL keeps a file's header between commits. | 621,000 | 395,000 |
+| Plain SQLite | 988,000, 938,000 | |
+
+The fourth row had two more runs, of 44,000 and 255,000 beside SQLite's 439,000 and 808,000, while the machine's host withheld 43 and 8 s. A read that waits for another thread suffers more from that than SQLite does.
+The changes of the last row were not timed apart. In the profile before them, searching the table took 13%, sleeping 15%, and hashing 7 to 16%, by the processor.
+
+**The first guess was wrong.** Taking the pool away gained nothing by itself. Two fifths of the time went to sleeping on the volume's lock and waking from it, and the pool had merely spread that over more threads.
+The change stays, since a hand-over would now be most of a miss's cost.
+
+## What we chose
+
+| Question | Options | Why |
+|---|---|---|
+| How a read gets its snapshot and its ticket | A shorter hold on the lock; a window that closes at each request; **an offer that lasts until the next write or tick, and a published serial** | Each answer from the mesh sends the next request, so a window would close 100,000 times a second. [The rule](../crates/program/sdk/src/driver/joining.rs) is that the serial is published before its request leaves. |
+| When a read's request leaves | At once, up to 16 unanswered; at most two unanswered; **at once if none is out, and otherwise with the next answer or when a caller waits** | Under the first, each of a burst's first 16 reads paid for a request. The second would cost concurrent callers a second round trip. |
+| What the cache keeps for a hot key | Its block; its entry, by segment; its entry, checked against newer runs; **its entry, until the next spill** | A block holds 35 keys, of which one is hot. The second still searches every filter. The third could revive a deleted key through one mistake about merges. Answers get a quarter of the cache, since hits grow only with the logarithm. |
+| A block's length | At most 4 KiB; **just over** | BLAKE3 hashes four chunks of 1 KiB at once, and fewer one by one. The blocks had 4,014 bytes, and the indexes 3,700. |
+| Open segments | 256; **a quarter of the process's limit** | A sorted load of 10 GB leaves about 500 files, and each other one was opened under a lock. |
+| Neighbouring keys, for SQL's scans and the mount | A cursor; **`get_many`, which reads a group's span if a third of it is wanted** | A cursor reads every run, and the hidden entries too. Only a span has a hash that a store's answer can be checked against. SQL's scan went from 2.3 to 3.1 million rows a second. |
+| Misses that cross a link to a store | A thread for each; callbacks on the link's thread; **four threads, each of which runs up to 64 lookups again and again, and fetches together what they lack** | See below. Callbacks would decrypt on the thread that carries acks. |
+
+## With three copies
+
+COPIES
+
+## What is left
+
+- Sealed SQL's point queries stay under half of plain SQLite's rate. Each page that SQLite's own cache of 2 MiB lacks is a search of the runs.
+- Values of 1 MiB are read at a third to a half of SQLite's rate, and scanned at a fifth to two fifths. One core hashes and decrypts 1.5 GB a second, and a scan uses one.
+- A lone caller waits for the mesh at each read, and so gets a twentieth of SQLite's rate. So does each thread in Python, and SQL under `asyncio` also changes threads twice.
+- A store opens the file for each block, and reads it on another thread.
