@@ -44,10 +44,12 @@ impl HeldAnswers {
 
 fn held_volume() -> (MemoryMesh, MemoryDisk, HeldAnswers, Volume) {
     let (mesh, disk, held) = (MemoryMesh::new(0), MemoryDisk::default(), HeldAnswers::default());
+    // A launch that has written goes on using its disk for a while, and each answer of that ends the offer.
+    let first = mesh.open("v", &disk).unwrap();
+    first.put("key", "old").and_then(|_| first.close()).unwrap();
     let link = HoldingLink(mesh.clone(), mesh.link(), None, held.clone());
     let volume = blocking::Volume::open(mesh.launch("v"), disk.clone(), link, Options::default());
     let volume = volume.unwrap().pipelined().clone();
-    volume.put("key", "old").wait().unwrap();
     held.deliver();
     (mesh, disk, held, volume)
 }
@@ -67,12 +69,13 @@ fn an_answer_that_the_mesh_gave_before_a_read_began_does_not_confirm_it() {
 }
 
 #[test]
-fn a_burst_of_reads_shares_one_request_which_leaves_when_a_caller_waits() {
+fn a_burst_of_reads_shares_one_request_after_the_first() {
     let (_mesh, _disk, held, volume) = held_volume();
     for _ in 0..2 {
         let reads = Vec::from_iter((0..100).map(|_| volume.get("key")));
         assert!(!reads[99].watch().has_ended(Waker::noop()));
-        assert_eq!(held.deliver(), 2);
+        // After a late answer, the second leaves only with the answer to the first.
+        assert_eq!(held.deliver() + held.deliver(), 2);
         assert!(reads.iter().all(|read| read.watch().has_ended(Waker::noop())));
         assert_eq!(held.deliver(), 0);
     }
