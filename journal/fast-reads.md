@@ -7,7 +7,7 @@ Eight threads that read uneven keys from a volume of 1 GB got an eighth of plain
 
 ## The roofline
 
-A miss reads a block of 4 KiB, and at 10 GB often an index block too, since the indexes take 145 MB. From the kernel's cache, a block costs about 1.2 µs to read, 1.4 to hash, 0.6 to decrypt
+These are estimates, from the rates of each part. A miss reads a block of 4 KiB, and at 10 GB often an index block too, since the indexes take 145 MB. From the kernel's cache, a block costs about 1.2 µs to read, 1.4 to hash, 0.6 to decrypt
 and 0.3 to allocate and wipe. By Zipf's law a third to a half of the reads miss. So a read needs 2 to 4 µs, and eight threads could do two million a second. A confirmation can be shared by any number of reads.
 Plain SQLite takes 8 µs a read on the same machine.
 
@@ -36,17 +36,24 @@ The change stays, since a hand-over would now be most of a miss's cost.
 
 | Question | Options | Why |
 |---|---|---|
-| How a read gets its snapshot and its ticket | A shorter hold on the lock; a window that closes at each request; **an offer that lasts until the next write or tick, and a published serial** | Each answer from the mesh sends the next request, so a window would close 100,000 times a second. [The rule](../crates/program/sdk/src/driver/joining.rs) is that the serial is published before its request leaves. |
+| How a read gets its snapshot and its ticket | A shorter hold on the lock; a window that closes at each request; **an offer that lasts until the next write or tick, and a published serial** | Each answer from the mesh sends the next request, so a window would close at every answer. [The rule](../crates/program/sdk/src/driver/joining.rs) is that the serial is published before its request leaves. |
 | When a read's request leaves | At once, up to 16 unanswered; at most two unanswered; **at once if none is out, and otherwise with the next answer or when a caller waits** | Under the first, each of a burst's first 16 reads paid for a request. The second would cost concurrent callers a second round trip. |
 | What the cache keeps for a hot key | Its block; its entry, by segment; its entry, checked against newer runs; **its entry, until the next spill** | A block holds 35 keys, of which one is hot. The second still searches every filter. The third could revive a deleted key through one mistake about merges. Answers get a quarter of the cache, since hits grow only with the logarithm. |
 | A block's length | At most 4 KiB; **just over** | BLAKE3 hashes four chunks of 1 KiB at once, and fewer one by one. The blocks had 4,014 bytes, and the indexes 3,700. |
-| Open segments | 256; **a quarter of the process's limit** | A sorted load of 10 GB leaves about 500 files, and each other one was opened under a lock. |
+| Open segments | 256; **a quarter of the process's limit** | A sorted load of 10 GB leaves more files than that, and a read of any other opened it under a lock. |
 | Neighbouring keys, for SQL's scans and the mount | A cursor; **`get_many`, which reads a group's span if a third of it is wanted** | A cursor reads every run, and the hidden entries too. Only a span has a hash that a store's answer can be checked against. SQL's scan went from 2.3 to 3.1 million rows a second. |
 | Misses that cross a link to a store | A thread for each; callbacks on the link's thread; **four threads, each of which runs up to 64 lookups again and again, and fetches together what they lack** | See below. Callbacks would decrypt on the thread that carries acks. |
 
 ## With three copies
 
-COPIES
+A miss took about 500 µs, and many callers together got only 13,000 reads a second, against 180,000 with one copy. Half of the processor's time went to sleeping and waking. Each block passed from the
+caller to the pool, the store's shell, its reader, its shell again, the link's thread, the pool and the caller. Requests that leave together share most of those wake-ups, in the store too.
+
+On a busy machine, with real-time priority and a cache of 8 MiB, reading together took eight threads from 18,000 and 20,000 reads a second to 48,000 and 50,000. With a store frozen they got 47,000.
+Callers that block, as all of SQL's do, still read one block at a time.
+
+A scan in pages of 1,000 keys never reached a span, since each page began a new walk, which read the rest of its first group block by block. A walk now changes to spans after eight blocks, reads
+up to 1.5 MiB of them together, and leaves the last ones in the cache for the next page. A whole scan gained nothing from that on one machine, at 2.5 million keys a second before and after.
 
 ## What is left
 
