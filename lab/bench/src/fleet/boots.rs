@@ -15,7 +15,7 @@ use std::time::Duration;
 use tallyguard_adversary::disk::Snapshot;
 use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::record::generation_of;
-use tallyguard_sdk::{Code, Error, Options, StandbyControl, StandbyState, Volume};
+use tallyguard_sdk::{Code, Error, KeyRange, Options, StandbyControl, StandbyState, Volume};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Reason {
@@ -330,8 +330,13 @@ impl Program {
 /// before the mesh confirms the read, so they look without waiting, as no real program may.
 fn content_of(volume: &Volume) -> Result<Content, Error> {
     let mut content = None;
-    drop(volume.read(|view| {
-        content = Some(view.scan(b"").map(|(key, value)| (key_of(key), Tag::of(value))).collect());
-    }));
-    content.ok_or(Error::Fenced)
+    let read = volume.read(|view| {
+        // A scan would borrow the whole volume.
+        let mut cursor = view.cursor(KeyRange::prefix(""));
+        let tagged = |(key, value): (&[u8], &[u8])| (key_of(key), Tag::of(value));
+        let pairs = std::iter::from_fn(|| cursor.next().map(|it| it.map(tagged)).transpose());
+        content = Some(pairs.collect::<Result<_, _>>());
+    });
+    // Only the mesh can tell whether a successor has removed a segment.
+    content.ok_or(Error::Fenced)?.map_err(|error| read.wait().err().unwrap_or(error))
 }
