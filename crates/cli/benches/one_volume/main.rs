@@ -2,6 +2,7 @@
 //!
 //! `cargo bench -p tallyguard --bench one_volume -- [blocking] [bare] [hot] [large-256] [large-65536]
 //! [spilled-1000] [spilled-1000-4096]`. The last two give a volume's MB, and the length of its values.
+//! With `scale-10`, volumes have a tenth of their usual tables, segments and cache, and so stand for ten times their data.
 //! Everything is kept under `TMPDIR`, which must be on the disk that is to be measured.
 
 mod bare;
@@ -22,10 +23,12 @@ const IN_MEMORY_BYTES: usize = SpillLimits::DEFAULT.first_bytes * 15 / 16;
 
 fn main() -> Result<()> {
     let mut parts: Vec<String> = std::env::args().skip(1).filter(|it| it != "--bench").collect();
+    let scale = parts.extract_if(.., |it| it.starts_with("scale-")).last();
+    let scale = scale.map(|it| it["scale-".len()..].parse()).transpose()?;
     if parts.is_empty() {
         parts = ["blocking", "bare", "hot", "large-256", "large-65536"].map(String::from).into();
     }
-    let site = Site::start()?;
+    let site = Site::start(scale)?;
     show("floor", &baseline::measure(site.folder(), 5, Far::Echo(Duration::ZERO))?.waits);
     parts.iter().try_for_each(|part| match (part.as_str(), part.strip_prefix("large-")) {
         ("blocking", _) => blocking(&site),

@@ -12,7 +12,7 @@ use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::token::Machine;
 use tallyguard_sdk::blocking::Volume;
 use tallyguard_sdk::enclave::{Dir, Enclave};
-use tallyguard_sdk::{DiskThreads, HostSettings, Options, Standby, TcpLink};
+use tallyguard_sdk::{DirDisk, DiskThreads, HostSettings, Options, Standby, TcpLink};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_tallyguard");
 
@@ -21,15 +21,27 @@ pub struct Site {
     machine: Machine,
     release: tallyguard_ops::manifests::Release,
     folder: tempfile::TempDir,
+    /// Those of a scale model.
+    options: Option<Options>,
+}
+
+/// Blocks keep their size, so the filters and indexes are the same share of the data.
+fn scaled_down(scale: usize) -> Options {
+    let mut options = Options::default();
+    let Options { cache_bytes, spills, .. } = &mut options;
+    let tables = [&mut spills.first_bytes, &mut spills.table_bytes, &mut spills.table_entries];
+    let others = [cache_bytes, &mut spills.sizes.least_segment, &mut spills.sizes.most_segment];
+    tables.into_iter().chain(others).for_each(|size| *size /= scale);
+    options
 }
 
 impl Site {
-    pub fn start() -> Result<Self> {
+    pub fn start(scale: Option<usize>) -> Result<Self> {
         let folder = tempfile::tempdir()?;
         let mesh = LocalMesh::found(LocalOptions::new(folder.path().join("mesh"), BINARY))?;
         mesh.wait_healthy(Duration::from_secs(30))?;
         let release = sample_release("kv", BINARY.as_ref())?;
-        Ok(Self { machine: mesh.enrol(), mesh, release, folder })
+        Ok(Self { machine: mesh.enrol(), mesh, release, folder, options: scale.map(scaled_down) })
     }
 
     pub fn folder(&self) -> &Path {
@@ -38,13 +50,23 @@ impl Site {
 
     /// Opens a volume in this process, just as a program in an enclave would.
     pub fn open(&self, volume: &str) -> Result<Volume> {
-        Ok(Volume::open_in(self.enclave(volume)?)?)
+        self.open_in(self.enclave(volume)?)
+    }
+
+    pub fn open_in(&self, enclave: Enclave) -> Result<Volume> {
+        let Some(options) = self.options else { return Ok(Volume::open_in(enclave)?) };
+        let (disk, link) = self.disk_and_link(enclave.dir)?;
+        Ok(Volume::open(enclave.credentials, disk, link, options)?)
+    }
+
+    fn disk_and_link(&self, dir: Dir) -> Result<(DirDisk, TcpLink)> {
+        Ok((DiskThreads::spawn(2)?.disk(dir), TcpLink::connect(self.mesh.agent())?))
     }
 
     pub fn standby(&self, volume: &str) -> Result<Standby> {
         let Enclave { credentials, dir, .. } = self.enclave(volume)?;
-        let (disk, link) = (DiskThreads::spawn(2)?.disk(dir), TcpLink::connect(self.mesh.agent())?);
-        Ok(Standby::start(credentials, disk, link, Options::default())?)
+        let (disk, link) = self.disk_and_link(dir)?;
+        Ok(Standby::start(credentials, disk, link, self.options.unwrap_or_default())?)
     }
 
     pub fn enclave(&self, volume: &str) -> Result<Enclave> {
@@ -64,7 +86,7 @@ impl Site {
         })
     }
 
-    fn files(&self, volume: &str) -> Result<Vec<PathBuf>> {
+    pub fn files(&self, volume: &str) -> Result<Vec<PathBuf>> {
         self.folder().join(volume).read_dir()?.map(|entry| Ok(entry?.path())).collect()
     }
 

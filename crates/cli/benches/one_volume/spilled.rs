@@ -193,12 +193,13 @@ pub fn run(site: &Site, name: &str, size: &str) -> Result<()> {
 }
 
 fn boot(site: &Site, name: &str) -> Result<Volume> {
+    println!("{} files", site.files(name)?.len());
     let reading = site.read_cold(name)?.as_secs_f64();
     let timed = |checks_later| -> Result<(Volume, f64)> {
         let enclave = site.enclave_that(name, checks_later)?;
         site.evict(name)?;
         let start = Instant::now();
-        Ok((Volume::open_in(enclave)?, start.elapsed().as_secs_f64()))
+        Ok((site.open_in(enclave)?, start.elapsed().as_secs_f64()))
     };
     let (_, unchecked) = timed(true)?;
     let (volume, checked) = timed(false)?;
