@@ -1,8 +1,13 @@
 //! The making of one segment. Each piece is sealed while the one before it is written.
+//!
+//! A short append holds up the log's syncs least. But once writes are being slowed, several pieces share a sync.
 
 use super::job::{BuildPlace, VolumeJob, VolumeWork};
-use crate::disk::{DiskOp, FileName};
+use crate::disk::{DiskOp, Ends, FileName};
 use crate::segment::{BuiltSegment, JobId, JobPiece, SegmentJob};
+
+/// The most pieces in one append.
+const HURRIED_PIECES: usize = 4;
 
 pub(super) struct SegmentBuild {
     pub id: JobId,
@@ -12,6 +17,8 @@ pub(super) struct SegmentBuild {
     job: Option<Box<SegmentJob>>,
     /// The piece that is ready, and waits for the disk.
     next: Option<JobPiece>,
+    /// How many have been joined to make that one.
+    pieces: usize,
     /// The length of the append that is outstanding.
     appending: Option<usize>,
     /// An append has been asked for, so there may be a file.
@@ -21,17 +28,32 @@ pub(super) struct SegmentBuild {
 impl SegmentBuild {
     pub fn new(job: SegmentJob, file: FileName, place: BuildPlace) -> Self {
         let (id, job) = (job.id(), Some(Box::new(job)));
-        Self { id, file, place, job, next: None, appending: None, has_begun: false }
+        Self { id, file, place, job, next: None, pieces: 0, appending: None, has_begun: false }
     }
 
-    pub fn next_job(&mut self) -> Option<VolumeJob> {
-        let job = self.job.take_if(|_| self.next.is_none())?;
+    pub fn next_job(&mut self, is_hurried: bool) -> Option<VolumeJob> {
+        let may_grow = is_hurried
+            && self.pieces < HURRIED_PIECES
+            && matches!(
+                self.next,
+                Some(JobPiece::Append(DiskOp::Append { ends: Ends::Nothing, .. }))
+            );
+        let job = self.job.take_if(|_| self.next.is_none() || may_grow)?;
         Some(VolumeJob(VolumeWork::Piece(self.place, job)))
     }
 
     pub fn take_piece(&mut self, job: Box<SegmentJob>, piece: JobPiece) {
         self.job = matches!(piece, JobPiece::Append(_)).then_some(job);
-        self.next = Some(piece);
+        match (&mut self.next, piece) {
+            (
+                Some(JobPiece::Append(DiskOp::Append { bytes, ends, .. })),
+                JobPiece::Append(DiskOp::Append { bytes: more, ends: later, .. }),
+            ) => {
+                bytes.extend_from_slice(&more);
+                (*ends, self.pieces) = (later, self.pieces + 1);
+            }
+            (next, piece) => (*next, self.pieces) = (Some(piece), 1),
+        }
     }
 
     /// Its lane must be free.

@@ -306,7 +306,9 @@ impl LayerFiles {
 /// Spills and merges.
 impl LayerFiles {
     pub fn next_job(&mut self) -> Option<VolumeJob> {
-        let piece = self.spill.iter_mut().chain(&mut self.merge).find_map(SegmentBuild::next_job);
+        let spill_lags = self.pace.spill_lags(self.room.table_bytes);
+        let piece = self.spill.as_mut().and_then(|build| build.next_job(spill_lags));
+        let piece = piece.or_else(|| self.merge.as_mut()?.next_job(self.pace.merges_lag()));
         piece.or_else(|| self.unwiped.pop().map(|table| VolumeJob(VolumeWork::Wipe(table))))
     }
 

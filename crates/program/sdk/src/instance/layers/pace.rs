@@ -12,7 +12,7 @@ const LEAST_RATIO: f64 = 2.0;
 const FULL_PRESSURE_RATIO: f64 = 32.0;
 /// A write waits for merges for at most this share of its timeout.
 const PATIENCE_SHARE: u32 = 4;
-/// Merges pause between their steps, so this share of a table may be owed with no wait.
+/// Spills and merges pause between their steps, so they may be this share of a table behind.
 const FREE_TABLE_SHARE: usize = 4;
 
 /// When a write was queued, in the ticks of a [`WritePace`].
@@ -61,6 +61,15 @@ impl WritePace {
     pub fn spill_allows(&self, table_bytes: usize) -> bool {
         let share = (self.spilled as f64 / self.to_spill.max(1) as f64).min(1.0);
         self.logged as f64 <= table_bytes as f64 * (1.0 + share) / 2.0
+    }
+
+    /// Whether writes are on their way to wait for it.
+    pub fn spill_lags(&self, table_bytes: usize) -> bool {
+        self.logged > table_bytes / FREE_TABLE_SHARE
+    }
+
+    pub fn merges_lag(&self) -> bool {
+        self.owed_merging > 0
     }
 
     pub fn note_logged(&mut self, bytes: usize, extra_runs: usize, pressure: f64) {
