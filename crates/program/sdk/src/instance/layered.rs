@@ -69,13 +69,12 @@ impl Instance {
     }
 
     pub(super) fn news_of_storage(&mut self) -> Option<News> {
-        if let Storage::Owning(owner) = &mut self.storage
-            && std::mem::take(&mut owner.log.has_shrunk)
-        {
+        let Storage::Owning(owner) = &mut self.storage else { return None };
+        if std::mem::take(&mut owner.log.has_shrunk) {
             return Some(News::HasShrunk);
         }
-        let (layers, _, bare) = self.layers()?;
-        layers.next_news(&bare.ownership)
+        let backlog = owner.log.backlog_bytes();
+        owner.log.layers.as_mut()?.next_news(&self.bare.ownership, &owner.store, backlog)
     }
 
     fn layers(&mut self) -> Option<(&mut LayerFiles, &mut Store, &mut BareInstance)> {

@@ -623,7 +623,7 @@ impl Log {
         if self.disk_is_idle() {
             let checkpoint = self.checkpoint.take().filter(|it| it.is_disposable());
             let files = checkpoint.map(|it| it.file).into_iter().chain(self.unannounced.take());
-            let segments = self.layers.iter_mut().flat_map(|layers| layers.take_unlisted());
+            let segments = self.layers.iter_mut().flat_map(|layers| layers.take_unfinished());
             let files: Vec<_> = files.chain(segments).collect();
             if !files.is_empty() {
                 self.submit(Lane::Background, Task::Tidying, DiskOp::Remove(files), out);

@@ -3,7 +3,7 @@
 use crate::rig::{Content, Rig};
 use crate::spills::{segments, spilling_rig};
 use rand::Rng;
-use tallyguard_sdk::{Error, SegmentSizes, SpillLimits, Stall};
+use tallyguard_sdk::{Error, News, SegmentSizes, SpillLimits, Stall};
 
 /// With smaller tables, inventories would take a share of the disk that they never do in use.
 const TABLE_BYTES: usize = 256 << 10;
@@ -131,4 +131,39 @@ fn a_first_spill_refuses_no_write_in_the_room_that_a_checkpoint_needed() {
         rig.wait(owner, ticket).unwrap();
     }
     assert!(!segments(&rig, 0).is_empty() && rig.overflows == 0);
+}
+
+#[test]
+fn a_long_read_on_a_full_disk_leaves_the_reserve_to_deletions() {
+    let ((mut rig, owner), mut content) = (small_disk(0), Content::new());
+    fill(&mut rig, owner, &mut content);
+    let held = rig.instance(owner).hold_state().unwrap();
+    for key in content.keys() {
+        set(&mut rig, owner, key, None).unwrap();
+        rig.settle();
+    }
+    assert_eq!((rig.overflows, rig.content_of(&held, 0)), (0, content));
+    drop(held);
+    rig.rest();
+    assert!(rig.disks[0].used() < CAPACITY / 4);
+}
+
+#[test]
+fn the_reserve_covers_the_writes_that_were_taken_before_others_filled_the_disk() {
+    let (mut rig, owner) = small_disk(0);
+    let value = "v".repeat(TABLE_BYTES);
+    (0..2).for_each(|key| _ = rig.put(owner, &key.to_string(), &value));
+    rig.rest();
+    rig.put(owner, "large", &value.repeat(4)).unwrap();
+    let mut reserve = 0;
+    // The disk has nothing but what the volume holds, and others take whatever that lets go.
+    for _ in 0..10 {
+        while let Some(news) = rig.instance(owner).next_news() {
+            reserve = if let News::Reserve(bytes) = news { bytes } else { reserve };
+        }
+        rig.instance(owner).note_room(reserve);
+    }
+    rig.capacity = Some(rig.disks[0].used() + reserve as usize);
+    rig.rest();
+    assert_eq!((rig.instance(owner).ended().cloned(), rig.overflows), (None, 0));
 }

@@ -18,8 +18,8 @@ pub(super) struct SegmentListing {
     pub held_bytes: u64,
     /// An earlier launch listed these for its readers.
     inherited: Vec<Listed>,
-    /// Whole segments that no record has listed yet.
-    pub unlisted: Vec<FileName>,
+    /// There is a whole segment that no record has listed yet.
+    pub has_unlisted: bool,
     /// A merge has landed since the last inventory.
     is_outdated: bool,
     /// The counter of each inventory that is not yet acked, and the files that it dropped.
@@ -68,7 +68,7 @@ impl SegmentListing {
         let unread = self.retired.extract_if(.., is_unread).map(|it| it.listed());
         let dropped = unread.chain(self.inherited.drain(..)).map(|it| it.file).collect();
         self.unacked.push_back((counter, dropped));
-        if self.unlisted.drain(..).count() > 0 {
+        if std::mem::take(&mut self.has_unlisted) {
             self.added_at = counter;
         }
         (self.held, self.is_outdated) = (self.retired.len(), false);
@@ -77,7 +77,7 @@ impl SegmentListing {
     }
 
     pub fn is_all_listed_at(&self, counter: u64) -> bool {
-        self.unlisted.is_empty() && self.added_at <= counter
+        !self.has_unlisted && self.added_at <= counter
     }
 
     pub fn note_acked(&mut self, acked: u64) {

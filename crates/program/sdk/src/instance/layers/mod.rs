@@ -145,8 +145,16 @@ impl LayerFiles {
         }
     }
 
-    pub fn next_news(&mut self, ownership: &Ownership) -> Option<News> {
-        let reserve = if ownership.course == Course::Destroy { 0 } else { self.room.reserve() };
+    pub fn next_news(
+        &mut self,
+        ownership: &Ownership,
+        store: &Store,
+        backlog: usize,
+    ) -> Option<News> {
+        let reserve = match ownership.course {
+            Course::Destroy => 0,
+            _ => self.room.to_hold(self.owed(store, backlog)),
+        };
         if self.told_reserve.replace(reserve) != Some(reserve) {
             self.room.ask_again();
             return Some(News::Reserve(reserve));
@@ -291,11 +299,10 @@ impl LayerFiles {
         builds.filter(|_| !Bug::MarkIgnoresSegments.is_planted()).map(|build| build.file.counter)
     }
 
-    /// After a failure: the files that no record lists.
-    pub fn take_unlisted(&mut self) -> Vec<FileName> {
+    /// For after a failure. Whole segments may have readers, even if no record lists them, so the next launch removes those.
+    pub fn take_unfinished(&mut self) -> Vec<FileName> {
         let builds = self.spill.take().into_iter().chain(self.merge.take());
-        let begun = builds.filter(|build| build.has_begun).map(|build| build.file);
-        begun.chain(self.listing.unlisted.drain(..)).collect()
+        builds.filter(|build| build.has_begun).map(|build| build.file).collect()
     }
 
     pub fn into_files(self, store: &Store) -> impl Iterator<Item = FileName> {
@@ -362,7 +369,7 @@ impl LayerFiles {
         let build = if lane == Lane::Merge { &mut self.merge } else { &mut self.spill };
         let Some(built) = build.as_mut().and_then(SegmentBuild::take_built) else { return };
         *build = None;
-        self.listing.unlisted.extend(built.file().map(|made| made.file));
+        self.listing.has_unlisted |= built.file().is_some();
         let landed = store.land(built);
         if lane == Lane::Merge {
             self.listing.note_merge(landed.retired);

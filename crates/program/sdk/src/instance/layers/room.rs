@@ -105,8 +105,14 @@ impl DiskRoom {
     }
 
     /// For a table's worth of deletions, in a log and then in a run, and for the merges that they need.
-    pub fn reserve(&self) -> u64 {
+    fn reserve(&self) -> u64 {
         2 * self.table_bytes as u64 + self.for_merges
+    }
+
+    /// What the disk must hold for it. Writes that have been taken can owe more than the reserve's two tables, as
+    /// when others' files have just shrunk the table.
+    pub fn to_hold(&self, owed: usize) -> u64 {
+        self.reserve().max(owed.next_multiple_of(self.table_bytes) as u64 + self.for_merges)
     }
 
     /// What is left beside the reserve, once the `owed` bytes that are in memory have been written.
@@ -140,10 +146,14 @@ impl DiskRoom {
     /// The largest merge that may go on while readers keep `held` bytes of replaced segments.
     ///
     /// A merge frees nothing that a reader holds, so beside a long one it would only make a second copy. But
-    /// readers that follow each other without end must not stop it for good.
+    /// readers that follow each other without end must not stop it for good. They never get the reserve.
     pub fn largest_merge(&self, held: u64) -> u64 {
         let most = (self.stored / READERS_SHARE).max(self.table_bytes as u64);
-        if held > most && self.overgrowth() < 1.0 { most } else { u64::MAX }
+        match held {
+            1.. if self.spare(0) == 0 => self.limits.sizes.segment_for(self.stored),
+            _ if held > most && self.overgrowth() < 1.0 => most,
+            _ => u64::MAX,
+        }
     }
 
     fn roomy(&self) -> u64 {
