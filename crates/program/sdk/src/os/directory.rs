@@ -21,6 +21,8 @@ use tallyguard_enclave::Dir;
 /// A busy owner has a few checkpoints and logs at a time, and earlier launches may have left some logs.
 const MOST_HELD: usize = 32;
 const ROOM_INTERVAL: Duration = Duration::from_millis(5);
+/// No write waits for the room of less, such as that of the short log which a launch has taken over.
+const LEAST_AWAITED_BYTES: u64 = 128 << 10;
 /// To empty a removed file fails a backup or a boot of 0.5 that is reading it. So it may keep this part of the free room.
 const SPARE_SHARE: u64 = 1000;
 
@@ -107,7 +109,7 @@ impl Directory {
                 }
             }
             DiskOp::Remove(files) => {
-                *self.last_removal() = Some(Instant::now());
+                let earlier = self.last_removal().replace(Instant::now());
                 let (segments, others): (Vec<_>, Vec<_>) =
                     files.iter().partition(|it| it.is_segment());
                 segments.iter().try_for_each(|&file| self.segments().remove(&self.dir, file))?;
@@ -115,7 +117,12 @@ impl Directory {
                     .get()
                     .map_or(Ok(()), |it| it.reserve.remove_if_unwanted(&self.dir))?;
                 if segments.is_empty() || !others.is_empty() {
-                    return self.remove_all(others);
+                    let mut freed = 0;
+                    let reply = self.remove_all(others, &mut freed);
+                    if segments.is_empty() && freed < LEAST_AWAITED_BYTES {
+                        *self.last_removal() = earlier;
+                    }
+                    return reply;
                 }
             }
             DiskOp::Check { is_thorough } => {
@@ -209,7 +216,7 @@ impl Directory {
         }
     }
 
-    fn remove_all(&self, files: Vec<FileName>) -> DiskResult {
+    fn remove_all(&self, files: Vec<FileName>, freed: &mut u64) -> DiskResult {
         let former = self.needed().give_up(&self.dir, |file| files.contains(file));
         self.former().add(former);
         // What is to replace the files must be sound, since they may be the last that are.
@@ -225,7 +232,9 @@ impl Directory {
         // A boot refuses a file with a damaged header, so no power cut may bring one back.
         let directory = ends_a_healing.then(|| self.dir.prepare_sync()).transpose()?;
         let is_pinned = files.iter().any(|&file| self.is_anothers_open_log(file));
-        files.iter().try_for_each(|&file| self.remove(file, is_pinned).map_err(about(file)))?;
+        for &file in &files {
+            *freed += self.remove(file, is_pinned).map_err(about(file))?;
+        }
         self.former().forget(&files);
         if self.has_shrunk.swap(false, Ordering::Relaxed) {
             crate::heap::release_free_pages();
@@ -472,21 +481,25 @@ impl Directory {
             && self.slot(FileKind::Log).as_ref().is_none_or(|own| own.name != name)
     }
 
-    fn remove(&self, name: FileName, is_pinned: bool) -> io::Result<()> {
+    /// Returns the file's size.
+    fn remove(&self, name: FileName, is_pinned: bool) -> io::Result<u64> {
         let name = name.to_string();
         match self.dir.remove_and_hold(&name) {
-            Ok(Some(mut removed))
-                if is_pinned || LockNotice::read(&self.dir, &passing_read_of(&name)).is_some() =>
-            {
-                let disk = rustix::fs::fstatvfs(&self.dir)?;
-                let spare = disk.f_bavail.saturating_mul(disk.f_frsize) / SPARE_SHARE;
-                if removed.size() > spare { removed.free(u64::MAX) } else { Ok(()) }
+            Ok(Some(mut removed)) => {
+                let size = removed.size();
+                if is_pinned || LockNotice::read(&self.dir, &passing_read_of(&name)).is_some() {
+                    let disk = rustix::fs::fstatvfs(&self.dir)?;
+                    if size > disk.f_bavail.saturating_mul(disk.f_frsize) / SPARE_SHARE {
+                        removed.free(u64::MAX)?;
+                    }
+                }
+                Ok(size)
             }
             // A boot passes over a directory that has taken the name.
             Err(it) if !matches!(it.kind(), ErrorKind::NotFound | ErrorKind::IsADirectory) => {
                 Err(it)
             }
-            _ => Ok(()),
+            _ => Ok(0),
         }
     }
 }
