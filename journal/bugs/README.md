@@ -94,6 +94,7 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z241](Z241-a-subverted-owner-can-bloat-a-stores-index.md) | An owner whose enclave has been broken into can fill its stores' memory. | documented limit | |
 | [Z200](Z200-a-refused-boot-fences-a-large-volumes-owner.md) | A refused boot fences a large volume's owner. | fixed | `a_boot_that_has_found_a_segment_gone_fences_nobody_unless_a_merge_has_replaced_it` |
 | [Z210](Z210-a-failing-instance-removed-segments-that-it-read.md) | A failing instance removed segments that its reads used. | fixed | `no_crash_or_waking_predecessor_loses_a_write_or_shows_a_wrong_value` |
+| [Z211](Z211-a-full-volume-under-a-quota-could-not-boot.md) | A full volume under a quota could not boot. | fixed | `the_room_under_a_quota_is_the_same_whether_or_not_the_reserve_fits` |
 | [Z290](Z290-a-proxy-stayed-with-a-silent-owner.md) | A proxy stayed with an owner that was frozen or cut off, though a standby had taken over. | fixed | `a_proxy_leaves_a_silent_owner_for_its_successor_on_another_host` |
 | [Z291](Z291-a-promoted-standby-does-not-wait-for-its-mirror.md) | A promoted standby on a mirror fences the owner, and is then refused. | open | `known_issue_a_promoted_standby_on_a_mirror_boots_or_fences_nobody` |
 | [Z292](Z292-a-spill-can-fail-when-another-fills-the-disk.md) | A spill can end its instance when another program fills the disk. | open | |

@@ -9,7 +9,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use tallyguard_sdk::enclave::Dir;
 use tallyguard_sdk::{
-    BootFiles, Directory, DiskOp, DiskResult, Ends, FileKind, FileName, Fingerprint,
+    BootFiles, Directory, DiskOp, DiskResult, Ends, FileKind, FileName, Fingerprint, News,
 };
 
 fn files(dir: &Path) -> Vec<PathBuf> {
@@ -238,6 +238,21 @@ fn a_healing_that_has_filled_its_disk_writes_nothing_more_until_that_has_more_ro
     assert_eq!([pieces_that_fit(), pieces_that_fit()], [2, 0]);
     small.make_room();
     assert_eq!(pieces_that_fit(), 4);
+}
+
+#[test]
+fn the_room_under_a_quota_is_the_same_whether_or_not_the_reserve_fits() {
+    let scratch = tempfile::tempdir().unwrap();
+    let Some(small) = SmallDisk::with_a_quota(&scratch.path().join("small"), 50) else { return };
+    let owner = Directory::new(Dir::at(&small.path).unwrap());
+    for mebibytes in [80, 20, 80, 20] {
+        owner.note(News::Reserve(mebibytes << 20));
+        let room = owner.room() >> 20;
+        assert!((40..=50).contains(&room), "{room} MiB beside a reserve of {mebibytes}");
+    }
+    let mut raise = std::process::Command::new("btrfs");
+    assert!(raise.args(["qgroup", "limit", "100M"]).arg(&small.path).status().unwrap().success());
+    eventually("the room grows", || (80..=100).contains(&(owner.room() >> 20)).then_some(()));
 }
 
 #[test]

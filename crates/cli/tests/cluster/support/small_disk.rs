@@ -48,6 +48,15 @@ impl SmallDisk {
         Self::hold(at, "-m", script, "of a power cut: it needs root and mkfs.ext4")
     }
 
+    /// A Btrfs that reports far more room than its quota gives.
+    pub fn with_a_quota(at: &Path, mebibytes: u32) -> Option<Self> {
+        let script = format!(
+            r#"truncate -s 2G "$0.image" && mkfs.btrfs -q "$0.image" >&2 && mount -o loop "$0.image" "$0" &&
+            btrfs quota enable "$0" && btrfs qgroup limit {mebibytes}M "$0""#
+        );
+        Self::hold(at, "-m", &script, "of a quota: it needs root and mkfs.btrfs")
+    }
+
     /// What a power cut would leave now of the disk [with a cache](Self::with_a_cache) at `of`.
     pub fn after_a_power_cut(of: &Path, at: &Path) -> Self {
         fs::copy(of.with_extension("image"), at.with_extension("image")).unwrap();

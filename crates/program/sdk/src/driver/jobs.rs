@@ -6,12 +6,16 @@ use crate::disk::Lane;
 use crate::instance::VolumeJob;
 use crate::signals::with_signals_blocked;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, OnceLock, Weak};
 
 /// Each ends when the driver is dropped.
 #[derive(Default)]
-pub(super) struct JobThreads(OnceLock<Box<Result<[Sender<LayerChore>; 2], Error>>>);
+pub(super) struct JobThreads {
+    senders: OnceLock<Box<Result<[Sender<LayerChore>; 2], Error>>>,
+    has_asked_for_room: AtomicBool,
+}
 
 enum LayerChore {
     Job(VolumeJob),
@@ -34,15 +38,15 @@ impl LayerChores {
 impl Driver {
     pub(super) fn do_chores(self: &Arc<Self>, LayerChores { jobs, wants_room }: LayerChores) {
         // The answer can take a while, and this thread may be carrying an ack. But writes need the first one.
-        let is_first = self.job_threads.0.get().is_none();
-        if wants_room && is_first {
+        let is_first = wants_room && !self.job_threads.has_asked_for_room.swap(true, Relaxed);
+        if is_first {
             self.ask_for_room();
         }
         let asking =
             (wants_room && !is_first).then_some((Lane::Background, LayerChore::AskForRoom));
         let jobs = jobs.into_iter().map(|job| (job.lane(), LayerChore::Job(job)));
         for (lane, chore) in asking.into_iter().chain(jobs) {
-            match &**self.job_threads.0.get_or_init(|| Box::new(self.start_job_threads())) {
+            match &**self.job_threads.senders.get_or_init(|| Box::new(self.start_job_threads())) {
                 Ok([_, merges]) if lane == Lane::Merge => drop(merges.send(chore)),
                 Ok([spills, _]) => drop(spills.send(chore)),
                 Err(error) => self.tell(|state| {

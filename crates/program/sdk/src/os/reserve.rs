@@ -2,7 +2,10 @@
 //!
 //! The free bytes that a file system reports leave out quotas, and others can take them. Room that a file
 //! has been given is sure. A write that finds the disk full takes some of it.
+//!
+//! Where the file finds less room than is reported, the volume is under a quota. It then goes by what it found.
 
+use crate::FileName;
 use crate::disk::is_full;
 use rustix::fs::{FallocateFlags, fallocate};
 use std::fs::File;
@@ -10,19 +13,33 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 use tallyguard_enclave::Dir;
 
 const NAME: &str = "reserve";
 /// It grows and shrinks by about this share of its size.
 const STEPS: u64 = 48;
 const LEAST_STEP: u64 = 64 << 10;
+/// A file that has filled an honest disk leaves less than this free.
+const LEAST_HIDDEN_STEPS: u64 = 4;
+/// Nothing tells of a quota that has been raised. So the file grows by this much for a moment, at most this often.
+const PROBE_BYTES: u64 = 256 << 20;
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// A limit that the file system does not report.
+#[derive(Clone, Copy)]
+struct HiddenQuota {
+    /// What the volume's files took when they met it, with the reserve.
+    bytes: u64,
+    met: Instant,
+}
 
 #[derive(Default)]
 pub(super) struct ReserveFile {
     /// One more than the size that the volume wants, or 0 if it has not said.
     wanted: AtomicU64,
     /// Held while the file changes, and while a write takes what it gave up.
-    changing: Mutex<()>,
+    changing: Mutex<Option<HiddenQuota>>,
 }
 
 impl ReserveFile {
@@ -46,13 +63,12 @@ impl ReserveFile {
     /// Brings the file to its size, and says how much the disk would take. If the file does not fit, that is
     /// only what it holds, whatever is said to be `free`.
     pub fn room(&self, dir: &Dir, free: impl Fn() -> u64) -> u64 {
-        let _changing = self.lock();
+        let mut quota = self.lock();
         let wanted @ 1.. = self.wanted.load(Ordering::Relaxed).saturating_sub(1) else {
             return free();
         };
-        match resize(dir, wanted) {
-            Ok(held) if held < wanted => held,
-            Ok(held) => free().saturating_add(held),
+        match hold(dir, wanted, &mut quota, &free) {
+            Ok(room) => room,
             Err(error) if is_full(&error) => 0,
             // The volume then has only the file system's word.
             Err(_) => free(),
@@ -79,9 +95,41 @@ impl ReserveFile {
         }
     }
 
-    fn lock(&self) -> MutexGuard<'_, ()> {
+    fn lock(&self) -> MutexGuard<'_, Option<HiddenQuota>> {
         self.changing.lock().expect("no disk operation panics")
     }
+}
+
+/// Returns the room, which includes what the file holds.
+fn hold(
+    dir: &Dir,
+    wanted: u64,
+    quota: &mut Option<HiddenQuota>,
+    free: impl Fn() -> u64,
+) -> io::Result<u64> {
+    let step = step_for(wanted);
+    if let Some(HiddenQuota { bytes, .. }) = quota.filter(|it| it.met.elapsed() < PROBE_INTERVAL) {
+        let room = bytes.saturating_sub(sealed_bytes(dir)?);
+        let aim = wanted.min(room / step * step);
+        let held = resize(dir, aim, step)?;
+        if held >= aim {
+            return Ok(room.min(free().saturating_add(held)).max(held));
+        }
+    }
+    // A probe must not take the last of a disk that others share.
+    let aim = wanted + quota.map_or(0, |_| PROBE_BYTES.min(free() / 2));
+    let held = resize(dir, aim, step)?;
+    let is_hidden = held < aim && free() > LEAST_HIDDEN_STEPS * step;
+    let sealed = is_hidden.then(|| sealed_bytes(dir)).transpose()?;
+    *quota = sealed.map(|it| HiddenQuota { bytes: it + held, met: Instant::now() });
+    let kept = resize(dir, wanted.min(held), step)?;
+    Ok(if held < aim { held } else { free().saturating_add(kept) })
+}
+
+fn sealed_bytes(dir: &Dir) -> io::Result<u64> {
+    let names = dir.list()?.into_iter().filter(|name| FileName::parse(name).is_some());
+    let files = names.filter_map(|name| dir.open_if_regular(&name).transpose());
+    files.map(|file| Ok(file?.metadata()?.blocks() * 512)).sum()
 }
 
 /// Btrfs frees no part of an extent, and needs room to cut a block. So every size is a multiple of a power of two.
@@ -90,12 +138,12 @@ fn step_for(size: u64) -> u64 {
 }
 
 /// Returns how much it then holds.
-fn resize(dir: &Dir, wanted: u64) -> io::Result<u64> {
+fn resize(dir: &Dir, wanted: u64, step: u64) -> io::Result<u64> {
     let file = match dir.open_to_rewrite(NAME) {
         Err(error) if error.kind() == ErrorKind::NotFound => dir.create(NAME),
         opened => opened,
     }?;
-    let (found, step) = (file.metadata()?, step_for(wanted));
+    let found = file.metadata()?;
     // A copy of it may be a hole.
     let before = if found.blocks() * 512 < found.len() { 0 } else { found.len() };
     if before >= wanted + 2 * step {
