@@ -5,6 +5,7 @@
 
 use super::pointer::BlockId;
 use super::spans::RecentSpans;
+use crate::heap::EvictedBlock;
 use crate::wiped::Wiped;
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
@@ -140,7 +141,7 @@ impl BlockCache {
                 clock.ids.push_back(oldest);
             } else {
                 clock.bytes -= cost(old);
-                evicted.extend(blocks.remove(&oldest));
+                evicted.extend(blocks.remove(&oldest).map(|it| EvictedBlock(it.0)));
             }
         }
         // With fewer lives, so that a block which is read once displaces none that is read again.
