@@ -104,6 +104,11 @@ impl World {
         log!(self, "node {id} answers {command:?} of program {program}: {answer:?}");
         self.cells[self.nodes[id].place.cell].has_served = true;
         self.note_promise(id, "answered a program");
+        if let Answer::VolumeState(VolumeState::Live(Record { owner: None, digest, .. })) = answer
+            && matches!(command, Command::Fence { .. })
+        {
+            self.audit_fenced_head(program, digest);
+        }
         let checked = match answer {
             _ if asked.is_doomed => Err("an answer, though its cell's majority was dead".into()),
             _ if asked.node_is_revoked => Err("an answer from a revoked machine".into()),

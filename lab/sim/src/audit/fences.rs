@@ -8,6 +8,7 @@ use crate::world::World;
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tallyguard_protocol::frame::Request;
+use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::record::Command;
 use tallyguard_sdk::{DiskOp, FileName};
 
@@ -19,6 +20,8 @@ pub struct FenceWatch {
     later_looks: u32,
     /// When its fence first reached a node. `flawed` then stands still.
     fenced_at: Option<Duration>,
+    /// Those of `flawed` that the last head which it had sought by then lists.
+    ignored: Vec<FileName>,
     /// Whether its host kept the true files from it, in each of its last two looks since the fence. A refusal takes two.
     misled: [bool; 2],
 }
@@ -53,8 +56,18 @@ impl World {
             watch.flawed.get_or_insert_default();
         } else if watch.later_looks > 1 {
             self.violate(format!("program {id} fenced, though its last two looks checked nothing"));
-        } else if let Some(&file) = watch.flawed.iter().flatten().find(|file| needed.contains(file))
-        {
+        } else {
+            let flawed = watch.flawed.iter().flatten().copied();
+            watch.ignored = flawed.filter(|file| needed.contains(file)).collect();
+        }
+    }
+
+    /// A boot can have read past the head that it sought, to a record that drops the segment. So only the head
+    /// that its fence has stopped can tell.
+    pub fn audit_fenced_head(&mut self, id: ProgramId, head: Digest) {
+        let Some(watch) = self.audit.fences.get(&id) else { return };
+        let needed = self.audit.inventories.segments_of(head);
+        if let Some(&file) = watch.ignored.iter().find(|file| needed.contains(file)) {
             self.violate(format!("program {id} fenced, though {file} was damaged at its check"));
         }
     }

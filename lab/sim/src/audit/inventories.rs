@@ -56,8 +56,12 @@ impl World {
 impl Inventories {
     /// The segments of the head that this boot last looked for.
     pub fn segments_sought_by(&self, id: ProgramId) -> Vec<FileName> {
-        let state = self.writers.get(&id).and_then(|writing| self.states.get(&writing.head?));
-        let files = state.into_iter().flat_map(|(needs, _)| needs.files());
+        let head = self.writers.get(&id).and_then(|writing| writing.head);
+        head.map(|head| self.segments_of(head)).unwrap_or_default()
+    }
+
+    pub fn segments_of(&self, head: Digest) -> Vec<FileName> {
+        let files = self.states.get(&head).into_iter().flat_map(|(needs, _)| needs.files());
         files.map(|listed| listed.file).filter(|file| file.is_segment()).collect()
     }
 

@@ -12,6 +12,7 @@ use std::ops::Range;
 use tallyguard_protocol::planted::Bug;
 
 const SEEDS: Range<u64> = 0..2000;
+const MORE_SEEDS: u64 = 200;
 
 fn run(seed: u64) -> Run {
     run_with(seed, |rng| {
@@ -25,18 +26,18 @@ fn run(seed: u64) -> Run {
     })
 }
 
+/// Some states come only once in dozens of seeds, so it goes on past `seeds` until it has reached them all.
 fn play(seeds: Range<u64>) {
-    let mut reached = BTreeSet::new();
-    for seed in seeds {
+    let mut unreached = BTreeSet::from_iter(Hard::ALL.iter().filter(|it| NEED_SPILLS.contains(it)));
+    for seed in seeds.start..seeds.end + MORE_SEEDS {
         let run = run(seed);
         assert_eq!(run.violation, None, "seed {seed}");
-        reached.extend(run.reached);
+        unreached.retain(|state| !run.reached.contains(state));
+        if unreached.is_empty() && seed + 1 >= seeds.end {
+            return;
+        }
     }
-    let wanted = Hard::ALL.iter().filter(|state| NEED_SPILLS.contains(state));
-    assert_eq!(
-        Vec::from_iter(wanted.filter(|state| !reached.contains(state))),
-        [&Hard::Spilled; 0]
-    );
+    panic!("no seed reached {unreached:?}");
 }
 
 #[test]
