@@ -19,7 +19,7 @@ No boot can check its disk and fence in one step, so the twelve cannot be preven
 **Fix.** A boot no longer guesses why a segment has gone. Such a look earns no fence until a later head has dropped every segment that it lacked. The look that shows this
 checks no segment itself, unless it is to end in a claim, since a busy owner could make every check lack one. That costs a takeover from a busy merger one more round trip.
 
-**The checker.** The simulator has a new check of its own, `audit/fences.rs`. A fence is a violation if a segment of the boot's last check was damaged then, and its last head still lists that one.
+**The checker.** The simulator has a new check of its own, `audit/fences.rs`. A fence is a violation if a segment of the boot's last check was damaged then, and both the last head that it sought and the head that it stopped still list that one. So is a fence two looks after the last check.
 That holds even if the host mends the segment and the boot goes on to serve, which the history passed. The history's violation is excused only if the boot that sent the fence was refused for
 a segment that was sound or unlisted at that check, or was shown untrue files after the fence. In seeds that have only clones and damaged segments, the old rule is caught in 26 of 400, and the new one passes 800.
 

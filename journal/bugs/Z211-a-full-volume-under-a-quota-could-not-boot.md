@@ -11,4 +11,6 @@ So a large reserve did not fit and shrank, and the small one fitted and grew, fo
 **Fix.** A reserve that finds less room than is reported has measured the quota. The room is then that figure less the volume's files, whatever the reserve's size. It measures again at most every two seconds,
 since nothing tells of a quota that has been raised. Only a launch's first question is asked on its own thread.
 
+The same flood then ran for a minute with eleven healings. No call took over 1.8 s, and the next launch read every value and deleted 3,000 keys.
+
 **Test.** `the_room_under_a_quota_is_the_same_whether_or_not_the_reserve_fits`

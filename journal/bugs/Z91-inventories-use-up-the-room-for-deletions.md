@@ -10,7 +10,7 @@ and format 4 acks 174. After that, in both, the volume boots, but even the delet
 the room that is kept for deletions ends before the limit of 256 files does.
 
 **Fix.** Once a checkpoint is overdue, a launch starts its log where a short one before it started, and repeats that one's entries. The format already allowed that. Launches then cost nothing by themselves:
-their deletions take the room that they would take in one launch.
+their deletions take the room that they would take in one launch. On the same tmpfs, 500 such launches were acked and left 15 files.
 
 **What we did not choose.**
 
