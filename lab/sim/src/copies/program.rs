@@ -181,7 +181,7 @@ impl CopiesWorld {
                 self.cores(id).instance.hear_stores(word);
             }
             CopiesOutput::Block(ticket, result) => self.end_read(id, ticket, result),
-            CopiesOutput::Refused(..) => {}
+            CopiesOutput::Refused(_, why) => self.refusals.push(why),
         }
     }
 

@@ -94,6 +94,8 @@ pub struct CopiesWorld {
     /// A script has done what no volume outlives, and judges the launches' ends by itself.
     pub expects_an_alarm: bool,
     pub history: Vec<Call>,
+    /// What stores have told programs as they ended their links.
+    pub refusals: Vec<tallyguard_copies::LinkRefusal>,
     pub reached: BTreeSet<&'static str>,
     pub events: u64,
     violation: Option<String>,
@@ -151,6 +153,7 @@ impl CopiesWorld {
             traffic_until: Duration::ZERO,
             expects_an_alarm: false,
             history: Vec::new(),
+            refusals: Vec::new(),
             reached: BTreeSet::new(),
             events: 0,
             violation: None,

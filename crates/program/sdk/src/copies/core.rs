@@ -128,7 +128,7 @@ impl CopiesCore {
                 if !boot.is_renewing {
                     self.space.inherit(boot.files.whole().expect("a claim follows a listing"));
                 }
-                links.tell(links.all(), &ToStore::Claimed { epoch });
+                links.each().into_iter().for_each(|it| links.send(it, ToStore::Claimed { epoch }));
                 self.role = LaunchRole::Owning(OwnerPresence::new(epoch));
             }
             (News::WritesWait(writes_wait), _) => {

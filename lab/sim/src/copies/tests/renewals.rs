@@ -3,8 +3,9 @@
 use super::{holds, holds_only_without};
 use crate::copies::story::PATIENCE;
 use crate::rng::ms;
+use tallyguard_copies::LinkRefusal;
 use tallyguard_protocol::planted::Bug;
-use tallyguard_sdk::{Code, Error};
+use tallyguard_sdk::{Code, Error, SpillLimits};
 
 #[test]
 fn after_a_lossless_recovery_no_program_exits_and_no_standby_takes_over() {
@@ -22,6 +23,22 @@ fn after_a_lossless_recovery_no_program_exits_and_no_standby_takes_over() {
         match world.running() == running && world.owner() == Some(owner) {
             true => world.check_history(),
             false => Err(format!("{:?} run, of {running:?}", world.running())),
+        }
+    });
+}
+
+#[test]
+fn the_links_for_segments_hear_of_the_new_claim_too() {
+    holds(|world| {
+        (world.plan.options.spills, world.plan.widest_value) = (SpillLimits::scaled_to(600), 700);
+        let owner = world.write_alone(0)?;
+        world.run_for(ms(2000))?;
+        world.recover(world.mesh.record);
+        world.run_for(ms(2000))?;
+        (0..10).try_for_each(|_| world.write(owner))?;
+        match world.refusals.contains(&LinkRefusal::BadRequest) {
+            true => Err("a store was sent a segment on a link with no claim".into()),
+            false => Ok(()),
         }
     });
 }
