@@ -1,13 +1,15 @@
 //! The file system's calls. They check no permissions, which the kernel has done.
 
+use crate::acks::{Acks, HeldWrite};
 use crate::change::{FileCall, FileError, FileResult, malformed, require};
-use crate::contents::end_of;
+use crate::contents::{BlockSweep, end_of};
 use crate::format::{
     FileNode, FileOwner, InodeKind, InodeNumber, ListedName, OwnerNumber, ROOT, VERSION,
 };
 use crate::keys;
 use crate::names::NamePlace;
-use crate::staging::{Acks, CommitPace, Staging};
+use crate::staging::{CallReturns, CallWrites, CommitPace, Staging};
+use crate::waiting::ChangeNumber;
 use fuser::Errno;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::SystemTime;
@@ -100,6 +102,22 @@ impl FileSystem {
         self.change(|call| call.write(number, offset, data))
     }
 
+    /// Like [`Self::write`], for a caller that tells the program nothing until the write is saved.
+    pub fn write_held(
+        &self,
+        number: InodeNumber,
+        offset: u64,
+        data: &[u8],
+    ) -> FileResult<HeldWrite<'_>> {
+        let (_turn, mut call) = (self.take_turn(), self.look());
+        call.write(number, offset, data)?;
+        Ok(HeldWrite(&self.staging, self.stage(call, CallReturns::OnceSaved)?))
+    }
+
+    pub(crate) fn last_change(&self) -> ChangeNumber {
+        self.staging.last_change()
+    }
+
     /// Grows a file to cover these bytes. It reserves no room.
     pub fn allocate(&self, number: InodeNumber, offset: u64, length: u64) -> FileResult<()> {
         self.change(|call| {
@@ -113,6 +131,7 @@ impl FileSystem {
         to: AttributeChanges,
     ) -> FileResult<FileNode> {
         let turn = self.take_turn();
+        let former_size = self.attributes(number)?.size;
         let inode = self.step(&turn, |call| {
             to.size.map_or(Ok(()), |size| call.resize(number, size))?;
             call.edit(number, |it| {
@@ -123,7 +142,7 @@ impl FileSystem {
                 it.modified = to.modified.unwrap_or(it.modified);
             })
         })?;
-        to.size.map_or(Ok(()), |_| self.trim(&turn, number))?;
+        to.size.map_or(Ok(()), |_| self.trim(&turn, number, former_size))?;
         Ok(inode)
     }
 
@@ -186,8 +205,10 @@ impl FileSystem {
 
     /// Frees an inode that has no name, once nobody uses it. Other calls go on meanwhile.
     pub fn purge(&self, number: InodeNumber) -> FileResult<()> {
-        require(self.attributes(number)?.links == 0, Errno::EBUSY)?;
-        while !self.change(|call| call.purge(number, self.staging.pace.blocks_in_a_step))? {}
+        let FileNode { links, size, .. } = self.attributes(number)?;
+        require(links == 0, Errno::EBUSY)?;
+        let mut sweep = BlockSweep::new(self.staging.pace.blocks_in_a_step, size);
+        while !self.change(|call| call.purge(number, &mut sweep))? {}
         Ok(())
     }
 
@@ -197,7 +218,8 @@ impl FileSystem {
     }
 
     pub fn set_record(&self, name: &str, value: Vec<u8>) -> Result<(), Error> {
-        self.staging.stage([(keys::record(name), Some(value))].into())
+        let writes = [(keys::record(name), Some(value))].into();
+        self.staging.stage(CallWrites { writes, growth: 0 }, CallReturns::AtOnce).map(drop)
     }
 
     fn look(&self) -> FileCall<'_> {
@@ -219,24 +241,30 @@ impl FileSystem {
     ) -> FileResult<T> {
         let mut call = self.look();
         let value = body(&mut call)?;
-        drop(call.before);
-        self.staging.stage(call.writes)?;
+        self.stage(call, CallReturns::AtOnce)?;
         Ok(value)
     }
 
+    fn stage(&self, call: FileCall, returns: CallReturns) -> Result<ChangeNumber, Error> {
+        let FileCall { before, writes, growth, .. } = call;
+        drop(before);
+        self.staging.stage(CallWrites { writes, growth }, returns)
+    }
+
     /// It keeps the turn, so that the file cannot grow over its old blocks.
-    fn trim(&self, turn: &MutexGuard<()>, number: InodeNumber) -> FileResult<()> {
-        while !self.step(turn, |call| call.trim(number, self.staging.pace.blocks_in_a_step))? {}
+    fn trim(&self, turn: &MutexGuard<()>, number: InodeNumber, former_size: u64) -> FileResult<()> {
+        let mut sweep = BlockSweep::new(self.staging.pace.blocks_in_a_step, former_size);
+        while !self.step(turn, |call| call.trim(number, &mut sweep))? {}
         Ok(())
     }
 
     fn finish_removals(&self) -> FileResult<()> {
         let marked = |prefix| -> Result<Vec<InodeNumber>, Error> {
             let marks = self.staging.view().scan(&KeyRange::prefix(prefix), usize::MAX)?;
-            marks.iter().map(|(key, _)| keys::marked_inode(key).ok_or_else(malformed)).collect()
+            marks.iter().map(|(key, _)| keys::last_number(key).ok_or_else(malformed)).collect()
         };
         marked(keys::ORPHANS)?.into_iter().try_for_each(|number| self.purge(number))?;
-        marked(keys::TRUNCATED)?.into_iter().try_for_each(|it| self.trim(&self.take_turn(), it))
+        marked(keys::TRUNCATED)?.into_iter().try_for_each(|it| self.trim(&self.take_turn(), it, 0))
     }
 }
 

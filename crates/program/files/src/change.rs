@@ -2,7 +2,8 @@
 
 use crate::format::{FileNode, InodeNumber};
 use crate::keys;
-use crate::staging::{StagedView, Writes};
+use crate::staged_view::StagedView;
+use crate::staging::Writes;
 use fuser::Errno;
 use serde::{Serialize, de::DeserializeOwned};
 use std::time::SystemTime;
@@ -47,12 +48,14 @@ pub(crate) struct FileCall<'a> {
     /// A scan of it does not show this call's own writes.
     pub before: StagedView<'a>,
     pub writes: Writes,
+    /// See [`crate::staging::CallWrites`].
+    pub growth: i64,
     pub now: SystemTime,
 }
 
 impl<'a> FileCall<'a> {
     pub fn new(before: StagedView<'a>) -> Self {
-        Self { before, writes: Writes::new(), now: SystemTime::now() }
+        Self { before, writes: Writes::new(), growth: 0, now: SystemTime::now() }
     }
 
     pub fn with<T>(&self, key: &[u8], mut look: impl FnMut(Option<&[u8]>) -> T) -> FileResult<T> {

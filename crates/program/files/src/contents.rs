@@ -1,6 +1,6 @@
 //! A file's bytes, as blocks. Within a file's last block, all that lies past its end is zero.
 
-use crate::change::{FileCall, FileResult, require};
+use crate::change::{FileCall, FileResult, malformed, require};
 use crate::format::{BLOCK, InodeKind, InodeNumber};
 use crate::keys;
 use fuser::Errno;
@@ -8,6 +8,21 @@ use std::ops::Range;
 use tallyguard_sdk::KeyRange;
 
 const MAX_SIZE: u64 = i64::MAX as u64;
+
+/// How far the deletion of a file's blocks has come.
+pub(crate) struct BlockSweep {
+    /// A search from the start would read again all that has been deleted.
+    next: u64,
+    step: usize,
+    /// It only spares deletions past the end, so it may be too small.
+    former_size: u64,
+}
+
+impl BlockSweep {
+    pub fn new(step: usize, former_size: u64) -> Self {
+        Self { next: 0, step, former_size }
+    }
+}
 
 /// Each block that these bytes of a file touch, with the part of it that they cover.
 fn pieces(bytes: Range<u64>) -> impl Iterator<Item = (u64, Range<usize>)> {
@@ -48,6 +63,7 @@ impl FileCall<'_> {
         if data.is_empty() {
             return Ok(());
         }
+        self.growth += data.len() as i64;
         for (index, part) in pieces(offset..end) {
             let (key, is_new) = (keys::block(number, index), index * BLOCK as u64 >= size);
             let mut block = match is_new || part.len() == BLOCK {
@@ -77,21 +93,22 @@ impl FileCall<'_> {
         self.edit(number, |it| (it.size, it.modified) = (size, it.changed)).map(drop)
     }
 
-    /// Deletes about `blocks` of those past a truncated file's end. Returns whether it is done.
-    pub fn trim(&mut self, number: InodeNumber, blocks: usize) -> FileResult<bool> {
+    /// Takes a step of deleting the blocks past a truncated file's end. Returns whether it is done.
+    pub fn trim(&mut self, number: InodeNumber, sweep: &mut BlockSweep) -> FileResult<bool> {
         if self.get::<()>(&keys::truncated(number))?.is_none() {
             return Ok(true);
         }
-        let is_done = self.delete_blocks(number, self.inode(number)?.size, blocks)?;
+        sweep.next = sweep.next.max(self.inode(number)?.size.div_ceil(BLOCK as u64));
+        let is_done = !self.delete_blocks(number, sweep)?;
         if is_done {
             self.delete(keys::truncated(number));
         }
         Ok(is_done)
     }
 
-    /// Deletes about `blocks` of an orphan's, and at last the orphan. Returns whether it is done.
-    pub fn purge(&mut self, number: InodeNumber, blocks: usize) -> FileResult<bool> {
-        let is_done = self.delete_blocks(number, 0, blocks)?;
+    /// Takes a step of deleting an orphan's blocks, and at last the orphan. Returns whether it is done.
+    pub fn purge(&mut self, number: InodeNumber, sweep: &mut BlockSweep) -> FileResult<bool> {
+        let is_done = !self.delete_blocks(number, sweep)?;
         if is_done {
             for key in [keys::inode, keys::orphan, keys::truncated] {
                 self.delete(key(number));
@@ -100,13 +117,19 @@ impl FileCall<'_> {
         Ok(is_done)
     }
 
-    fn delete_blocks(&mut self, number: InodeNumber, past: u64, about: usize) -> FileResult<bool> {
-        let first = keys::block(number, past.div_ceil(BLOCK as u64));
-        let range = KeyRange::prefix(keys::blocks(number)).starting_at(first);
-        let found = self.before.scan(&range, about)?;
-        let is_done = found.len() < about;
-        found.into_iter().for_each(|(key, _)| self.delete(key));
-        Ok(is_done)
+    /// Finds the next block, and deletes it and those after it unread. Returns whether there was one.
+    fn delete_blocks(&mut self, number: InodeNumber, sweep: &mut BlockSweep) -> FileResult<bool> {
+        let rest = KeyRange::prefix(keys::blocks(number));
+        let found = self.before.scan(&rest.starting_at(keys::block(number, sweep.next)), 1)?;
+        let Some((key, _)) = found.iter().min() else { return Ok(false) };
+        let first = keys::last_number(key).ok_or_else(malformed)?;
+        let end = Some(sweep.former_size.div_ceil(BLOCK as u64)).filter(|&end| first < end);
+        sweep.next = end.unwrap_or(u64::MAX).min(first.saturating_add(sweep.step as u64));
+        for index in first..sweep.next {
+            self.growth -= BLOCK as i64;
+            self.delete(keys::block(number, index));
+        }
+        Ok(true)
     }
 
     fn block(&self, key: &[u8]) -> FileResult<Vec<u8>> {

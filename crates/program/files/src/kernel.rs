@@ -9,6 +9,7 @@ use crate::format::{
     BLOCK, FileNode, FileOwner, InodeKind, InodeNumber, ListedName, MAX_NAME, OwnerNumber, ROOT,
 };
 use crate::names::NamePlace;
+use crate::sync_habit::SyncHabit;
 use fuser::*;
 use std::collections::HashMap;
 use std::ffi::OsStr;
@@ -35,6 +36,7 @@ pub struct FuseServer {
     /// Each open directory as it was when its listing began, so that removals skip no name.
     listings: Mutex<HashMap<u64, Arc<[ListedName]>>>,
     next_handle: AtomicU64,
+    habit: Mutex<SyncHabit>,
 }
 
 /// A request to a file system that has ended is never answered.
@@ -53,15 +55,15 @@ macro_rules! answer {
 
 impl FuseServer {
     pub fn new(files: Arc<FileSystem>, launch: u32) -> Self {
-        let (lookups, listings, next_handle) = Default::default();
-        Self { files, launch, lookups, listings, next_handle }
+        let (lookups, listings, next_handle, habit) = Default::default();
+        Self { files, launch, lookups, listings, next_handle, habit }
     }
 
     /// The kernel must check permissions, whoever makes the mount.
     pub fn config() -> Config {
         let mut config = Config::default();
         config.mount_options = vec![MountOption::DefaultPermissions, MountOption::NoAtime];
-        (config.acl, config.n_threads) = (SessionACL::All, Some(THREADS));
+        (config.acl, config.n_threads) = (SessionACL::All, Some(knob("fuse", THREADS)));
         config
     }
 
@@ -146,7 +148,7 @@ impl FuseServer {
 
     /// It has no error to give. After `ENOSYS` the kernel would answer every sync by itself.
     fn sync(&self, reply: ReplyEmpty) {
-        self.files.acks().then(|| reply.ok());
+        self.files.acks().when_saved(|| reply.ok());
     }
 }
 
@@ -343,7 +345,12 @@ impl Filesystem for FuseServer {
         reply: ReplyWrite,
     ) {
         let length = data.len() as u32;
-        answer!(self, reply, self.files.write(ino.0, offset, data), |()| reply.written(length));
+        if locked(&self.habit).note_write(ino.0) {
+            let held = self.files.write_held(ino.0, offset, data);
+            answer!(self, reply, held, |it| it.when_saved(move || reply.written(length)));
+        } else {
+            answer!(self, reply, self.files.write(ino.0, offset, data), |()| reply.written(length));
+        }
     }
 
     fn fallocate(
@@ -406,7 +413,8 @@ impl Filesystem for FuseServer {
         reply.statfs(room, room, room, room, room, block, MAX_NAME as u32, block);
     }
 
-    fn fsync(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+    fn fsync(&self, _: &Request, ino: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        locked(&self.habit).note_sync(ino.0, self.files.last_change());
         self.sync(reply);
     }
 
@@ -418,3 +426,8 @@ impl Filesystem for FuseServer {
         self.sync(reply);
     }
 }
+
+pub fn knob(name: &str, usual: usize) -> usize {
+    KNOBS.get().and_then(|it| it.split(',').find_map(|it| it.strip_prefix(name)?.strip_prefix(':')?.parse().ok())).unwrap_or(usual)
+}
+pub static KNOBS: std::sync::OnceLock<String> = std::sync::OnceLock::new();

@@ -40,7 +40,7 @@ pub fn record(name: &str) -> Vec<u8> {
     [b"fs/r", name.as_bytes()].concat()
 }
 
-/// Of an orphan's key, or a truncated file's.
-pub fn marked_inode(key: &[u8]) -> Option<InodeNumber> {
+/// A block's index, or the inode of an orphan's key or a truncated file's.
+pub fn last_number(key: &[u8]) -> Option<u64> {
     key.last_chunk().copied().map(u64::from_be_bytes)
 }

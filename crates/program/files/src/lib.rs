@@ -5,6 +5,7 @@
 //! that point has passed a call. `format.md` describes the keys.
 #![forbid(unsafe_code)]
 
+mod acks;
 mod calls;
 mod change;
 mod contents;
@@ -12,10 +13,15 @@ mod format;
 mod kernel;
 mod keys;
 mod names;
+mod staged_view;
 mod staging;
+mod sync_habit;
+mod waiting;
 
+pub use sync_habit::HOLD;
+pub use acks::{Acks, HeldWrite, CHECKS_AT_ONCE};
 pub use calls::{AttributeChanges, FileSystem, NewFile, Replacing};
 pub use change::FileError;
 pub use format::{FileNode, FileOwner, InodeKind, InodeNumber, ListedName, OwnerNumber, ROOT};
-pub use kernel::FuseServer;
-pub use staging::{Acks, CommitPace};
+pub use kernel::{FuseServer, knob, KNOBS};
+pub use staging::CommitPace;

@@ -6,6 +6,9 @@ use crate::keys;
 use fuser::Errno;
 use tallyguard_sdk::KeyRange;
 
+/// About what a name and its inode take.
+const NAME_BYTES: i64 = 128;
+
 /// A directory, and a name in it.
 pub(crate) type NamePlace<'a> = (InodeNumber, &'a [u8]);
 
@@ -40,6 +43,7 @@ impl FileCall<'_> {
         require(self.find(place)?.is_none(), Errno::EEXIST)?;
         require(self.inode(place.0)?.links > 0, Errno::ENOENT)?;
         let inode = self.count_links(place.0, number, 1)?;
+        self.growth += NAME_BYTES;
         self.put(keys::name(place.0, place.1), &NameTarget { number, kind: inode.kind });
         Ok(inode)
     }
@@ -57,6 +61,7 @@ impl FileCall<'_> {
     }
 
     pub fn take_name(&mut self, place: NamePlace, number: InodeNumber) -> FileResult<FileNode> {
+        self.growth -= NAME_BYTES;
         self.delete(keys::name(place.0, place.1));
         self.count_links(place.0, number, -1)
     }

@@ -168,6 +168,13 @@ impl Volume {
         Pending::read(&self.driver, self.driver.take_read(|_| Ok(())))
     }
 
+    /// For the mount's gate. It confirms the owner, but waits for no write and so says nothing of any.
+    #[doc(hidden)]
+    pub fn check_owner(&self) -> Pending<()> {
+        let taken = self.driver.step(|state| state.instance.check_owner());
+        Pending::read(&self.driver, taken.map(|ticket| (Ok(()), ticket)))
+    }
+
     /// For the SQLite adapter. It fails if this instance knows that it takes no calls, and asks the mesh nothing.
     #[doc(hidden)]
     pub fn check_alive(&self) -> Result<(), Error> {

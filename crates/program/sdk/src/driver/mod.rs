@@ -91,8 +91,8 @@ pub(crate) struct DriverState {
     hinted: HintedGenerations,
     answers: AnswerTimer,
     opener: Option<Waker>,
-    /// In the order of their calls, which is the order in which they end.
-    waiters: VecDeque<(Ticket, Waker)>,
+    /// Those that may not overtake, and those that may. Each list is in the order in which its calls end.
+    waiters: [VecDeque<(Ticket, Waker)>; 2],
     /// Those who wait for the instance to end, and whether each has it ask the mesh.
     watchers: BTreeMap<u64, (Waker, bool)>,
     snapshots: OpenSnapshots,
@@ -163,7 +163,7 @@ impl Driver {
             hinted: HintedGenerations::default(),
             answers: AnswerTimer::default(),
             opener: None,
-            waiters: VecDeque::new(),
+            waiters: Default::default(),
             watchers: BTreeMap::new(),
             snapshots: OpenSnapshots::default(),
             offer: OfferNotes::default(),
@@ -383,9 +383,10 @@ impl Driver {
                 |counter| self.check_no_dropped_write().map(|()| counter).map_err(doubted);
             return Poll::Ready(outcome.and_then(checked));
         }
-        match state.waiters.binary_search_by_key(&ticket, |waiter| waiter.0) {
-            Ok(at) => state.waiters[at].1.clone_from(waker),
-            Err(at) => state.waiters.insert(at, (ticket, waker.clone())),
+        let waiters = &mut state.waiters[usize::from(ticket.may_overtake())];
+        match waiters.binary_search_by_key(&ticket, |waiter| waiter.0) {
+            Ok(at) => waiters[at].1.clone_from(waker),
+            Err(at) => waiters.insert(at, (ticket, waker.clone())),
         }
         if self.offer.has_untold_reads(&state) {
             self.step_beside_reads(state, |_| Ok(())).map_err(doubted)?;
@@ -462,8 +463,10 @@ impl DriverState {
         }
         let Self { instance, opener, waiters, .. } = self;
         effects.extend(opener.take_if(|_| instance.boot_needs_caller()).map(DriverEffect::Wake));
-        while let Some((_, waker)) = waiters.pop_front_if(|it| instance.outcome(&it.0).is_some()) {
-            effects.push(DriverEffect::Wake(waker));
+        for list in waiters {
+            while let Some((_, waker)) = list.pop_front_if(|it| instance.outcome(&it.0).is_some()) {
+                effects.push(DriverEffect::Wake(waker));
+            }
         }
         effects
     }

@@ -6,6 +6,7 @@
 
 use super::channel::{Heard, MeshChannel};
 use super::claimant::Claimant;
+use super::owner_checks::OwnerChecks;
 use super::ownership::{Course, Ownership};
 use super::renewal::Renewal;
 use super::ticket::{CallKind, ReadMarks, Ticket};
@@ -40,6 +41,7 @@ pub(crate) struct BareInstance {
     /// Meanwhile the owner takes calls, but starts nothing on its storage and acks nothing.
     pub(super) renewal: Option<Box<Renewal>>,
     pub(super) channel: MeshChannel,
+    checks: OwnerChecks,
     purpose: Purpose,
     calls: u64,
     ticks: u64,
@@ -52,6 +54,7 @@ impl BareInstance {
     pub(super) fn new(launch: &Launch, timeout: Duration, may_renew: bool) -> Self {
         let timeout_ticks = timeout.as_nanos().div_ceil(TICK.as_nanos());
         let timeout_ticks = timeout_ticks.try_into().unwrap_or(u64::MAX);
+        let channel = MeshChannel::new(launch.cell, &launch.entropy);
         Self {
             ownership: Ownership::default(),
             // Left to itself it would start with four, which most volumes never need.
@@ -60,7 +63,8 @@ impl BareInstance {
             phase: Phase::Booting(Box::new(Claimant::new(launch, timeout_ticks))),
             may_renew,
             renewal: None,
-            channel: MeshChannel::new(launch.cell, &launch.entropy),
+            checks: OwnerChecks::beside(&channel),
+            channel,
             purpose: launch.purpose,
             calls: 0,
             ticks: 0,
@@ -118,6 +122,9 @@ impl BareInstance {
     }
 
     pub(super) fn receive(&mut self, frame: &[u8]) {
+        if self.checks.hear(frame, &self.channel) {
+            self.demand_confirmation();
+        }
         let Some(heard) = self.channel.hear(frame) else { return };
         self.unanswered_ticks = 0;
         let result = match &mut self.phase {
@@ -176,7 +183,7 @@ impl BareInstance {
     pub(super) fn wants_tick(&self) -> bool {
         self.boot_waits_for_mesh() && !self.is_dormant()
             || matches!(self.phase, Phase::Owning)
-                && (self.ownership.wants_tick() || self.renewal.is_some())
+                && (self.ownership.wants_tick() || self.renewal.is_some() || self.checks.are_open())
     }
 
     pub(super) fn tick(&mut self) {
@@ -185,6 +192,9 @@ impl BareInstance {
         self.unanswered_ticks = self.unanswered_ticks.saturating_add(waits.into());
         self.channel.tick();
         self.ownership.tick();
+        if self.checks.hand_over() {
+            self.demand_confirmation();
+        }
         let stall = self.channel.stall();
         let result = self.claimant().map_or(Ok(()), |claimant| claimant.tick(stall));
         self.end_on(result);
@@ -219,6 +229,7 @@ impl BareInstance {
         self.check_serving()?;
         match kind {
             CallKind::Read | CallKind::Write => self.demand_confirmation(),
+            CallKind::OwnerCheck => self.checks.send(self.calls + 1, &self.channel, &mut self.outputs),
             CallKind::Close => self.ownership.course = Course::Close,
             CallKind::Destroy => self.ownership.course = Course::Destroy,
         }
@@ -255,6 +266,9 @@ impl BareInstance {
         let (done, in_doubt) = match ticket.kind {
             CallKind::Read if Bug::UnconfirmedRead.is_planted() => (true, false),
             CallKind::Read => (is_acked, false),
+            CallKind::OwnerCheck => {
+                (self.checks.cover(ticket.number) || watermarks.cover(0, ticket.serial), false)
+            }
             CallKind::Write => (is_acked, alive || watermarks.sealed >= ticket.counter),
             // It answers for the writes that it waits for.
             CallKind::Close => {

@@ -81,6 +81,14 @@ impl Instance {
         self.take_read(|store| View::new(store, SegmentReader::uncached(blocks)).show_to(body))
     }
 
+    /// Its ticket succeeds once the mesh has named this instance as the owner after now. It says nothing of writes.
+    ///
+    /// # Errors
+    /// Fails if the instance takes no calls.
+    pub fn check_owner(&mut self) -> Result<Ticket, Error> {
+        self.take_call(CallKind::OwnerCheck)
+    }
+
     pub(crate) fn take_read<T>(
         &mut self,
         look: impl FnOnce(&Store) -> T,

@@ -112,6 +112,10 @@ impl MeshChannel {
         self.doubt.unwrap_or(Stall::Timeout)
     }
 
+    pub fn session(&self) -> Option<(tallyguard_protocol::ids::Route, &Session)> {
+        Some((self.cell.route, self.session.as_ref()?))
+    }
+
     pub fn sender(&self) -> Option<Sender> {
         self.session.as_ref().map(|session| session.caller().sender)
     }

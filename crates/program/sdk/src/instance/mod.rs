@@ -8,6 +8,7 @@ mod backoff;
 mod bare;
 mod channel;
 mod claimant;
+mod owner_checks;
 mod ownership;
 mod renewal;
 mod short_log;

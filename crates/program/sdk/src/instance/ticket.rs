@@ -2,7 +2,7 @@
 
 /// A call that the instance has taken. Ask [`super::Instance::outcome`] how it ended.
 ///
-/// Tickets compare, and succeed, in the order of their calls.
+/// Tickets compare, and succeed, in the order of their calls. Only a check of the owner may succeed sooner.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket {
     /// The last write that the call made or saw.
@@ -39,6 +39,10 @@ impl Ticket {
         self.kind == CallKind::Read
     }
 
+    pub(crate) fn may_overtake(&self) -> bool {
+        self.kind == CallKind::OwnerCheck
+    }
+
     pub(crate) fn changes_volume(&self) -> bool {
         matches!(self.kind, CallKind::Write | CallKind::Destroy)
     }
@@ -47,6 +51,8 @@ impl Ticket {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum CallKind {
     Read,
+    /// It waits for no write.
+    OwnerCheck,
     Write,
     Close,
     Destroy,
