@@ -81,7 +81,7 @@ impl HeldWrite<'_> {
 struct AckFollower<'a> {
     staging: &'a Staging,
     commits: VecDeque<CommitUnderWay>,
-    checks: VecDeque<(CheckNumber, Pending<()>)>,
+    checks: VecDeque<(CheckNumber, Pending<()>, std::time::Instant)>,
 }
 
 /// Returns why the file system ends.
@@ -123,7 +123,7 @@ impl AckFollower<'_> {
         state.follower.waker = Some(context.waker().clone());
         drop(state);
 
-        self.checks.extend(check.map(|number| (number, self.staging.volume.check_owner())));
+        self.checks.extend(check.map(|number| (number, self.staging.volume.check_owner(), std::time::Instant::now())));
         released.into_iter().for_each(|then| then());
         if has_made_room {
             self.staging.progress.notify_all();
@@ -153,13 +153,14 @@ impl AckFollower<'_> {
     /// The last check that has succeeded now, or 0.
     fn poll_checks(&mut self, context: &mut Context) -> Result<CheckNumber, Error> {
         let mut last = 0;
-        while let Some((number, call)) = self.checks.front_mut() {
+        while let Some((number, call, t)) = self.checks.front_mut() {
             match Pin::new(&mut *call).poll(context) {
                 Poll::Pending => break,
                 Poll::Ready(Err(why)) if is_passing(&why) => {
                     *call = self.staging.volume.check_owner();
                 }
                 Poll::Ready(outcome) => {
+                    crate::stats::note(1, *t);
                     last = outcome.map(|()| *number)?;
                     self.checks.pop_front();
                 }

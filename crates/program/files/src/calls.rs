@@ -114,6 +114,11 @@ impl FileSystem {
         Ok(HeldWrite(&self.staging, self.stage(call, CallReturns::OnceSaved)?))
     }
 
+    /// Whether a change would now have to wait for the volume.
+    pub(crate) fn is_crowded(&self) -> bool {
+        !self.staging.has_room()
+    }
+
     pub(crate) fn last_change(&self) -> ChangeNumber {
         self.staging.last_change()
     }

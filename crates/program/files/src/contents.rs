@@ -50,12 +50,14 @@ impl FileCall<'_> {
     pub fn read(self, number: InodeNumber, offset: u64, length: usize) -> FileResult<Vec<u8>> {
         let end = self.size_of_file(number)?.min(offset.saturating_add(length as u64));
         let keys = Vec::from_iter(pieces(offset..end).map(|(index, _)| keys::block(number, index)));
-        let mut bytes = Vec::with_capacity(end.saturating_sub(offset) as usize);
-        for ((_, part), mut block) in pieces(offset..end).zip(self.before.fetch(&keys)?) {
-            block.resize(part.end, 0);
-            bytes.extend(&block[part]);
-        }
-        Ok(bytes)
+        let (length, skipped) = (end.saturating_sub(offset) as usize, offset as usize % BLOCK);
+        let copy = |bytes: &mut Vec<u8>, at: usize, block: &[u8]| {
+            let to = &mut bytes[(at * BLOCK).saturating_sub(skipped)..];
+            let from = block.get(if at == 0 { skipped } else { 0 }..).unwrap_or_default();
+            let length = to.len().min(from.len());
+            to[..length].copy_from_slice(&from[..length]);
+        };
+        Ok(self.before.fetch(&keys, || vec![0; length], copy)?)
     }
 
     pub fn write(&mut self, number: InodeNumber, offset: u64, mut data: &[u8]) -> FileResult<()> {

@@ -9,6 +9,7 @@ use crate::format::{
     BLOCK, FileNode, FileOwner, InodeKind, InodeNumber, ListedName, MAX_NAME, OwnerNumber, ROOT,
 };
 use crate::names::NamePlace;
+use crate::request_turn::RequestTurn;
 use crate::sync_habit::SyncHabit;
 use fuser::*;
 use std::collections::HashMap;
@@ -25,7 +26,7 @@ const CACHED_FOR: Duration = Duration::from_secs(1 << 30);
 const MAX_WRITE: u32 = 1 << 20;
 /// In blocks. No write fails for want of room, so the program is never told of a shortage.
 const CLAIMED_ROOM: u64 = 1 << 32;
-const THREADS: usize = 4;
+const THREADS: usize = 16;
 
 pub struct FuseServer {
     files: Arc<FileSystem>,
@@ -37,11 +38,12 @@ pub struct FuseServer {
     listings: Mutex<HashMap<u64, Arc<[ListedName]>>>,
     next_handle: AtomicU64,
     habit: Mutex<SyncHabit>,
+    turn: Arc<RequestTurn>,
 }
 
 /// A request to a file system that has ended is never answered.
 macro_rules! answer {
-    ($self:ident, $reply:ident, $result:expr, |$value:pat_param| $ok:expr) => {
+    ($self:ident, $reply:ident, $result:expr, |$value:pat_param| $ok:expr) => {{
         match $result {
             Ok($value) => $ok,
             Err(FileError::Refused(errno)) => $reply.error(errno),
@@ -50,13 +52,14 @@ macro_rules! answer {
                 $self.files.end(why);
             }
         }
-    };
+        $self.turn.await_request();
+    }};
 }
 
 impl FuseServer {
     pub fn new(files: Arc<FileSystem>, launch: u32) -> Self {
-        let (lookups, listings, next_handle, habit) = Default::default();
-        Self { files, launch, lookups, listings, next_handle, habit }
+        let (lookups, listings, next_handle, habit, turn) = Default::default();
+        Self { files, launch, lookups, listings, next_handle, habit, turn }
     }
 
     /// The kernel must check permissions, whoever makes the mount.
@@ -69,6 +72,8 @@ impl FuseServer {
 
     /// Serves a mount that another process has made on `device`, until that is unmounted.
     pub fn serve(self, device: std::os::fd::OwnedFd) -> io::Result<()> {
+        let watched = device.try_clone()?;
+        self.turn.device.get_or_init(|| watched);
         Session::from_fd(self, device, SessionACL::All, Self::config())?.run()
     }
 
@@ -141,6 +146,7 @@ impl FuseServer {
             lookups.insert(number, left);
         } else if self.files.attributes(number)?.links == 0 {
             drop(lookups);
+            self.turn.pass_on();
             self.files.purge(number)?;
         }
         Ok(())
@@ -149,6 +155,7 @@ impl FuseServer {
     /// It has no error to give. After `ENOSYS` the kernel would answer every sync by itself.
     fn sync(&self, reply: ReplyEmpty) {
         self.files.acks().when_saved(|| reply.ok());
+        self.turn.await_request();
     }
 }
 
@@ -204,7 +211,9 @@ impl Filesystem for FuseServer {
     }
 
     fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        let t = std::time::Instant::now();
         let inode = self.files.attributes(ino.0);
+        crate::stats::note(6, t);
         answer!(self, reply, inode, |it| reply.attr(&CACHED_FOR, &self.shown(ino.0, it)));
     }
 
@@ -227,6 +236,7 @@ impl Filesystem for FuseServer {
             accessed: to.atime.map(time),
             modified: to.mtime.map(time),
         };
+        to.size.inspect(|_| self.turn.pass_on());
         let inode = self.files.set_attributes(ino.0, changes);
         answer!(self, reply, inode, |it| reply.attr(&CACHED_FOR, &self.shown(ino.0, it)));
     }
@@ -329,7 +339,11 @@ impl Filesystem for FuseServer {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        answer!(self, reply, self.files.read(ino.0, offset, length as usize), |it| reply.data(&it));
+        self.turn.pass_on();
+        let t = std::time::Instant::now();
+        let read = self.files.read(ino.0, offset, length as usize);
+        crate::stats::note(4, t);
+        answer!(self, reply, read, |it| reply.data(&it));
     }
 
     fn write(
@@ -345,11 +359,18 @@ impl Filesystem for FuseServer {
         reply: ReplyWrite,
     ) {
         let length = data.len() as u32;
+        if self.files.is_crowded() {
+            self.turn.pass_on();
+        }
+        let t = std::time::Instant::now();
         if locked(&self.habit).note_write(ino.0) {
             let held = self.files.write_held(ino.0, offset, data);
+            crate::stats::note(3, t);
             answer!(self, reply, held, |it| it.when_saved(move || reply.written(length)));
         } else {
-            answer!(self, reply, self.files.write(ino.0, offset, data), |()| reply.written(length));
+            let written = self.files.write(ino.0, offset, data);
+            crate::stats::note(2, t);
+            answer!(self, reply, written, |()| reply.written(length));
         }
     }
 

@@ -23,19 +23,31 @@ impl StagedView<'_> {
         }
     }
 
-    /// The values of `keys`, where an absent one is empty. No commit waits while it reads the disk.
-    pub fn fetch(self, keys: &[Vec<u8>]) -> Result<Vec<Vec<u8>>, Error> {
+    /// Gathers the place and value of each of `keys` that has one. No commit waits while it reads the disk.
+    pub fn fetch<T>(
+        self,
+        keys: &[Vec<u8>],
+        start: impl Fn() -> T,
+        visit: impl Fn(&mut T, usize, &[u8]),
+    ) -> Result<T, Error> {
         let (staging, mut first) = (self.staging, Some(self));
         staging.reading(|| {
             let Self { staged, .. } = first.take().unwrap_or_else(|| staging.view());
             staging.volume.read_unconfirmed(|view| {
-                let newer = Vec::from_iter(keys.iter().map(|key| staged.get(key).cloned()));
+                let (mut gathered, mut places) = (start(), Vec::new());
+                for (at, key) in keys.iter().enumerate() {
+                    match staged.get(key) {
+                        Some(value) => value.iter().for_each(|it| visit(&mut gathered, at, it)),
+                        None => places.push(at),
+                    }
+                }
                 drop(staged);
-                let stored = |key| view.get(key).map(<[u8]>::to_vec);
-                let values =
-                    keys.iter().zip(newer).map(|(key, it)| it.unwrap_or_else(|| stored(key)));
-                values.map(Option::unwrap_or_default).collect()
-            })
+                let stored = Vec::from_iter(places.iter().map(|&at| &keys[at]));
+                view.get_many(&stored, |at, value| {
+                    value.into_iter().for_each(|it| visit(&mut gathered, places[at], it));
+                })?;
+                Ok(gathered)
+            })?
         })
     }
 
