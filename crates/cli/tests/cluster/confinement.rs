@@ -11,7 +11,7 @@ use std::path::Path;
 use std::process::Command;
 use tallyguard_channel::TlsIdentity;
 
-fn limit_a_key(mesh: &Mesh) {
+pub fn limit_a_key(mesh: &Mesh) {
     let new = ["signer", "new", "limited.key", "--serial", "1", "--volume-prefix", "trial-"];
     run(&mut mesh.command(&new)).ok();
     for holder in 1..=2 {
@@ -22,7 +22,7 @@ fn limit_a_key(mesh: &Mesh) {
 }
 
 /// Signs `image` for `volume` with the limited key, and returns the command that launches it.
-fn by_limited_key(mesh: &Mesh, volume: &str, image: &str, args: &[&str], disk: &Path) -> Command {
+pub fn by_limited_key(mesh: &Mesh, volume: &str, image: &str, args: &[&str], disk: &Path) -> Command {
     let mut sign = mesh.command(&["manifest", "program", "--signing-key", "limited.key"]);
     sign.args(["--name", "any", "--security-version", "1", "--out", "manifests"]);
     run(sign.args(["--image", image, "--volume", volume, "--"]).args(args)).ok();

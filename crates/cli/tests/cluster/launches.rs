@@ -4,7 +4,7 @@ use crate::support::{
     BINARY, Local, Mesh, NODE_IMAGE, Process, Program, Slot, eventually, run, tallyguard,
 };
 use std::fs;
-use std::io::Read;
+use std::io::{Read, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::{PermissionsExt, chown};
 use std::os::unix::net::UnixStream;
@@ -154,30 +154,47 @@ fn the_agent_of_a_dev_mesh_is_confined() {
     assert!(status.contains("NoNewPrivs:\t1") && !status.contains("Uid:\t0"), "{status}");
 }
 
-#[test]
-fn an_ordinary_user_runs_a_mesh_from_a_private_directory() {
+/// Gives commands of `tallyguard` that an ordinary user runs in `home`, which only that user may enter.
+pub fn ordinary_user_in(home: &Path) -> impl Fn(&str) -> Command {
     const ORDINARY_USER: u32 = 61_234;
-    let (_slot, home) = (Slot::take(), tempfile::tempdir().unwrap());
     let user = rustix::process::geteuid().is_root().then_some(ORDINARY_USER);
-    let [binary, node] = ["tallyguard", "tallyguard-node"].map(|name| home.path().join(name));
+    let [binary, node] = ["tallyguard", "tallyguard-node"].map(|name| home.join(name));
     // A copy written by this process could still be open in another thread's fork, and so not run.
-    run(Command::new("cp").args([BINARY, NODE_IMAGE]).arg(home.path())).ok();
-    for path in [home.path(), &binary, &node] {
+    run(Command::new("cp").args([BINARY, NODE_IMAGE]).arg(home)).ok();
+    for path in [home, &binary, &node] {
         fs::set_permissions(path, PermissionsExt::from_mode(0o700)).unwrap();
         chown(path, user, user).unwrap();
     }
-    let as_user = |line: &str| {
+    move |line| {
         let mut command = tallyguard_platform::tied_command(&binary);
-        command.args(line.split(' ')).current_dir(&home);
+        command.args(line.split(' ')).current_dir(home);
         if let Some(user) = user {
             command.uid(user).gid(user);
         }
         command
-    };
+    }
+}
+
+#[test]
+fn an_ordinary_user_runs_a_mesh_from_a_private_directory() {
+    let (_slot, home) = (Slot::take(), tempfile::tempdir().unwrap());
+    let as_user = ordinary_user_in(home.path());
     let _dev = Process::spawn(&mut as_user("dev --dir mesh --nodes 3")).expect_ready();
     let kv = || Program::start(&mut as_user("run kv --mesh mesh --volume v --disk d --timeout 60"));
     kv().booted().put("a", "1");
     assert_eq!(kv().booted().get("a").unwrap(), "1");
+}
+
+#[test]
+fn node_loads_a_measured_script() {
+    let Some(node) = ["/usr/bin/node", "/usr/local/bin/node"].into_iter().find(|it| Path::new(it).exists())
+    else {
+        return std::io::stderr().write_all(b"SKIPPED a test of Node.js: it needs node\n").unwrap();
+    };
+    let mesh = Local::start(|_| {});
+    fs::write(mesh.scratch("s.js"), "console.log(require('path').join('a', 'b'))").unwrap();
+    let mut launch = mesh.run_command(node, "v", &mesh.scratch("disk"));
+    assert_eq!(run(launch.args(["--file=s.js", "--", "s.js"])).ok().stdout, "a/b\n");
 }
 
 #[test]

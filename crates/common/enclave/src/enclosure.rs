@@ -29,7 +29,8 @@ pub struct Unpack;
 /// Where in the new root to mount the enclave's file system, or why there is no root.
 pub type UnpackOutcome = Result<PathBuf, String>;
 
-/// Comes with the FUSE device of the mount, and a socket to the first process.
+/// Comes with the FUSE device of the mount, a socket to the first process, and a file that takes the mount's
+/// read-ahead in KiB. The kernel keeps that only if it is written after FUSE's handshake.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Enclosed {
     /// The enclosure's user, and its group.

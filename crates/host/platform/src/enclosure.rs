@@ -7,6 +7,7 @@ use crate::isolation::Isolation;
 use crate::resources::Inheritance;
 use crate::shim_job::ShimJob;
 use crate::sys::{self, PreExecStep, namespaces};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, openat, statx};
 use rustix::mount::{
     MountFlags, MountPropagationFlags, UnmountFlags, mount, mount_bind, mount_change,
     mount_remount, unmount,
@@ -31,6 +32,7 @@ use tallyguard_enclave::enclosure::{
 const FIRST_USER: u32 = 0x7000_0000;
 /// Any folder would do for building the new root, since no other namespace sees the mount.
 const WORKSHOP: &str = "/tmp";
+const DEVICE_SETTINGS: &str = "/sys/class/bdi";
 const DEVICES: [&str; 5] = ["full", "null", "random", "urandom", "zero"];
 const SAFE: MountFlags = MountFlags::NOSUID.union(MountFlags::NODEV);
 const UNPACK_TIMEOUT: Duration = Duration::from_secs(120);
@@ -75,6 +77,8 @@ impl Enclosure {
     ) -> io::Result<Self> {
         let fuse = File::options().read(true).write(true).open("/dev/fuse");
         let fuse = fuse.map_err(needs("FUSE, and /dev/fuse cannot be opened"))?;
+        // The mounts of the new namespace will be out of reach by the time that these are needed.
+        let (settings, null) = (File::open(DEVICE_SETTINGS), File::options().write(true).open("/dev/null")?);
         let (outside, inside) = UnixStream::pair()?;
         channel::send(&outside, &LaunchPart::FirstProcess, &[])?;
 
@@ -106,9 +110,11 @@ impl Enclosure {
         outside.set_read_timeout(None)?;
         let at = unpacked.map_err(io::Error::other)?;
         enter_root(&at, &fuse, user).map_err(needs("a root of its own, and FUSE"))?;
+        // A container's /sys is often read-only. Long reads are then slower.
+        let read_ahead = settings.and_then(|it| open_read_ahead(&it, &at)).unwrap_or(null);
 
         channel::send(enclave, &LaunchPart::Enclave, &[])?;
-        channel::send(enclave, &Enclosed { user }, &[fuse.as_fd(), outside.as_fd()])?;
+        channel::send(enclave, &Enclosed { user }, &[fuse.as_fd(), outside.as_fd(), read_ahead.as_fd()])?;
         Ok(enclosure)
     }
 }
@@ -131,6 +137,13 @@ fn lay_out_root() -> io::Result<()> {
         mount_bind(Path::new("/").join(&device), &device)?;
     }
     Ok(())
+}
+
+fn open_read_ahead(settings: &File, mount: &Path) -> io::Result<File> {
+    // The kernel answers this by itself, with no request to the file server.
+    let found = statx(CWD, mount, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
+    let name = format!("{}:{}/read_ahead_kb", found.stx_dev_major, found.stx_dev_minor);
+    Ok(openat(settings, name, OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty())?.into())
 }
 
 /// The machine's files go out of reach first, so no link in the pack leads `at` to them.

@@ -8,6 +8,8 @@ use tallyguard_platform::OWN_IMAGE;
 
 /// The flags keep Python from importing anything but the pack and its own standard library.
 const AFTER_INTERPRETER: &str = " -IS\n# A Tallyguard pack\n";
+/// A measured file has only its descriptor's path. Node.js would follow that link, and find nothing.
+const NODE_KEEPS_THE_PATH: &str = "--preserve-symlinks-main";
 const LONGEST_HEADER: u64 = 8192;
 
 /// What a manifest names.
@@ -26,7 +28,10 @@ impl Invocation {
         } else if program.is_file() && MountPlan::read(program).is_ok() {
             (OWN_IMAGE.into(), MountArgs::prefix(program).to_vec())
         } else {
-            return Self { image: program.into(), files: files.into(), args: args.into() };
+            let is_node = program.file_name().is_some_and(|it| it == "node" || it == "nodejs");
+            let flag = (is_node && !files.is_empty()).then(|| NODE_KEEPS_THE_PATH.to_string());
+            let args = flag.into_iter().chain(args.iter().cloned()).collect();
+            return Self { image: program.into(), files: files.into(), args };
         };
         Self { image, files: [&[program.into()], files].concat(), args: [&own_args, args].concat() }
     }

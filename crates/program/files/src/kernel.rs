@@ -14,7 +14,9 @@ use crate::sync_habit::SyncHabit;
 use fuser::*;
 use std::collections::HashMap;
 use std::ffi::OsStr;
-use std::io;
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -26,6 +28,8 @@ const CACHED_FOR: Duration = Duration::from_secs(1 << 30);
 const MAX_WRITE: u32 = 1 << 20;
 /// In blocks. No write fails for want of room, so the program is never told of a shortage.
 const CLAIMED_ROOM: u64 = 1 << 32;
+/// A segment is read in spans of 256 KiB, so the usual 128 would read each two or three times, and one at a time.
+const READ_AHEAD_KIB: usize = 4096;
 const THREADS: usize = 16;
 
 pub struct FuseServer {
@@ -71,10 +75,13 @@ impl FuseServer {
     }
 
     /// Serves a mount that another process has made on `device`, until that is unmounted.
-    pub fn serve(self, device: std::os::fd::OwnedFd) -> io::Result<()> {
+    /// `read_ahead` is that mount's `read_ahead_kb`.
+    pub fn serve(self, device: OwnedFd, mut read_ahead: File) -> io::Result<()> {
         let watched = device.try_clone()?;
         self.turn.device.get_or_init(|| watched);
-        Session::from_fd(self, device, SessionACL::All, Self::config())?.run()
+        let session = Session::from_fd(self, device, SessionACL::All, Self::config())?;
+        read_ahead.write_all(knob("ra", READ_AHEAD_KIB).to_string().as_bytes())?;
+        session.run()
     }
 
     fn stored(&self, id: u32) -> OwnerNumber {

@@ -1,5 +1,6 @@
 //! A client's side: it checks who answers, and then lends its key to local connections.
 
+use crate::connection_threads::accept_for_ever;
 use crate::holding::PIECE;
 use crate::opening::{GateRequest, parse_status, read_head};
 use std::io;
@@ -8,7 +9,7 @@ use std::time::Duration;
 use tallyguard_channel::rustls::ClientConfig;
 use tallyguard_channel::{ChannelError, KeyPin, TlsIdentity, Trust, attest};
 use tokio::io::{AsyncWrite, AsyncWriteExt, copy_bidirectional_with_sizes};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio::sync::{Mutex, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -16,7 +17,6 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
 const DRAIN_PATIENCE: Duration = Duration::from_secs(1);
-const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
 /// How often it knocks at each other host. A standby refuses that until it has taken over.
 const KNOCK_PAUSE: Duration = Duration::from_millis(100);
 
@@ -77,16 +77,9 @@ impl GateClient {
         port: u16,
         warn: fn(&ChannelError),
     ) -> io::Result<()> {
-        listener.set_nonblocking(true)?;
-        let listener = TcpListener::from_std(listener)?;
         let watch = |address: &String| self.clone().watch_for_successors(address.clone());
         let _watches = JoinSet::from_iter(self.addresses.iter().map(watch));
-        loop {
-            match listener.accept().await {
-                Ok((local, _)) => drop(tokio::spawn(self.clone().join(local, port, warn))),
-                Err(_) => sleep(ACCEPT_PAUSE).await,
-            }
-        }
+        accept_for_ever(listener, move |local| self.clone().join(local, port, warn)).await
     }
 
     /// Gives the local connections a while to take the last replies of a launch that has ended.

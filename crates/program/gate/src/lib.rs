@@ -7,6 +7,7 @@
 #![forbid(unsafe_code)]
 
 mod client;
+mod connection_threads;
 mod holding;
 mod opening;
 mod output;

@@ -1,5 +1,6 @@
 //! The gate's side of a connection.
 
+use crate::connection_threads::accept_for_ever;
 use crate::holding::{HeldPiece, PIECE, relay_held};
 use crate::opening::{GateRequest, answer_head, parse_opening, read_head};
 use crate::output::ProgramOutput;
@@ -12,7 +13,7 @@ use tallyguard_channel::{KeyPin, ProgramChannel};
 use tallyguard_files::Acks;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::WriteHalf;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -56,14 +57,7 @@ impl ReplyGate {
 
     /// Takes connections for ever, unless the listener is unusable.
     pub async fn serve(self: Arc<Self>, listener: std::net::TcpListener) -> io::Result<()> {
-        listener.set_nonblocking(true)?;
-        let listener = TcpListener::from_std(listener)?;
-        loop {
-            match listener.accept().await {
-                Ok((socket, _)) => drop(tokio::spawn(self.clone().attend(socket))),
-                Err(_) => sleep(RETRY_PAUSE).await,
-            }
-        }
+        accept_for_ever(listener, move |socket| self.clone().attend(socket)).await
     }
 
     /// Call it when the program has ended. It returns once every client has had its last replies.

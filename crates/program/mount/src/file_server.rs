@@ -68,7 +68,7 @@ struct FileServer {
 
 /// Checks all that it can before its claim, so that a mistake fences nobody.
 fn boot() -> Result<FileServer, Error> {
-    let (Enclosed { user }, [fuse, inside]) = channel::receive(io::stdin())?;
+    let (Enclosed { user }, [fuse, inside, read_ahead]) = channel::receive(io::stdin())?;
     let enclave = tallyguard_sdk::enter()?;
     let args = MountArgs::parse(&Vec::from_iter(std::env::args().skip(1)));
     let MountArgs { pack, callers } = args.map_err(Error::BadLaunch)?;
@@ -89,7 +89,7 @@ fn boot() -> Result<FileServer, Error> {
     std::mem::forget(fuse.try_clone()?);
     let (server, served) = (FuseServer::new(files.clone(), user), files.clone());
     std::thread::Builder::new()
-        .spawn(move || server.serve(fuse).map_err(|it| served.end(it.into())))?;
+        .spawn(move || server.serve(fuse, read_ahead.into()).map_err(|it| served.end(it.into())))?;
 
     let output = Arc::new(ProgramOutput::open(files.clone())?);
     let inside = Arc::new(EnclosureLink(Mutex::new(inside)));

@@ -2,9 +2,10 @@
 
 use crate::roughtime::{TimeBounds, TimeKey, fresh_request};
 use roughenough_protocol::request::MAX_RESPONSE_SIZE;
+use rustix::net::{AddressFamily, SocketFlags, SocketType, bind, socket_with, sockopt};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};
 use tallyguard_io::Endpoint;
 use tallyguard_sdk::enclave::Enclave;
@@ -112,10 +113,18 @@ impl TimeServers {
     fn bind(&self) -> io::Result<UdpSocket> {
         let is_ipv4 =
             !self.addresses.iter().any(Endpoint::is_awaited) && self.known().all(|it| it.is_ipv4());
-        // On Linux an IPv6 socket reaches both families.
-        let families: [IpAddr; 2] = [Ipv6Addr::UNSPECIFIED.into(), Ipv4Addr::UNSPECIFIED.into()];
-        UdpSocket::bind(&families.map(|any| SocketAddr::new(any, 0))[is_ipv4.into()..])
+        let only_ipv4 = || UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0));
+        if is_ipv4 { only_ipv4() } else { bind_both_families().or_else(|_| only_ipv4()) }
     }
+}
+
+/// It fails on a machine with no IPv6.
+fn bind_both_families() -> io::Result<UdpSocket> {
+    let socket = socket_with(AddressFamily::INET6, SocketType::DGRAM, SocketFlags::CLOEXEC, None)?;
+    // The host chooses the default, with `net.ipv6.bindv6only`.
+    sockopt::set_ipv6_v6only(&socket, false)?;
+    bind(&socket, &SocketAddr::from((Ipv6Addr::UNSPECIFIED, 0)))?;
+    Ok(socket.into())
 }
 
 fn most_that_agree(said: &BTreeMap<TimeKey, TimeBounds>) -> usize {

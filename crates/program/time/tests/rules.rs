@@ -1,6 +1,8 @@
 //! The rules on a mesh in memory, with time servers whose clock the test moves.
 
+use std::io::Write;
 use std::net::UdpSocket;
+use std::process::Command;
 use std::time::{Duration, Instant};
 use tallyguard_adversary::net::{TimeRelay, TimeTrick};
 use tallyguard_sdk::protocol::Secret;
@@ -194,13 +196,7 @@ fn a_slow_clock_is_outvoted_by_a_far_server() {
         let (socket, signer) =
             (UdpSocket::bind("127.0.0.1:0").unwrap(), TimeSigner::new(&Secret::random()));
         let found = (signer.key(), socket.local_addr().unwrap().to_string());
-        std::thread::spawn(move || {
-            let mut request = [0; 2048];
-            while let Ok((length, client)) = socket.recv_from(&mut request) {
-                std::thread::sleep(Duration::from_millis(delay));
-                socket.send_to(&signer.answer(&request[..length], time).unwrap(), client).unwrap();
-            }
-        });
+        std::thread::spawn(move || serve_the_time(&socket, &signer, (time, delay)));
         found
     };
     let (keys, addresses): (Vec<_>, Vec<_>) =
@@ -208,4 +204,37 @@ fn a_slow_clock_is_outvoted_by_a_far_server() {
     let servers = TimeServers::new(&keys, None, &addresses.join(",")).unwrap();
     // A crowded machine may miss a query's deadline.
     assert!((0..20).any(|_| servers.query().is_ok_and(|it| it.lower + SLACK >= NOW)));
+}
+
+/// It runs itself again in a network of its own.
+#[test]
+fn a_server_is_reached_over_ipv4_though_the_hosts_sockets_are_for_ipv6_only() {
+    const NAME: &str = "a_server_is_reached_over_ipv4_though_the_hosts_sockets_are_for_ipv6_only";
+    const SET_UP: &str = "ip link set lo up && echo 1 > /proc/sys/net/ipv6/bindv6only";
+    if std::env::var_os("OWN_NETWORK").is_none() {
+        let succeeds = |script: &str| {
+            let mut unshare = Command::new("unshare");
+            unshare.args(["-Urn", "sh", "-c", script]).arg(std::env::current_exe().unwrap());
+            unshare.env("OWN_NETWORK", "1").status().is_ok_and(|it| it.success())
+        };
+        if !succeeds(SET_UP) {
+            let note = b"SKIPPED a test of bindv6only: it needs IPv6, `ip` and `unshare -Urn`\n";
+            return std::io::stderr().write_all(note).unwrap();
+        }
+        return assert!(succeeds(&format!(r#"{SET_UP} && exec "$0" --exact {NAME}"#)));
+    }
+    let (socket, signer) =
+        (UdpSocket::bind("127.0.0.1:0").unwrap(), TimeSigner::new(&Secret::random()));
+    let addresses = format!("{},[::1]:5319", socket.local_addr().unwrap());
+    let servers = TimeServers::new(&[signer.key()], None, &addresses).unwrap();
+    std::thread::spawn(move || serve_the_time(&socket, &signer, (1_800_000_000, 0)));
+    assert!((0..20).any(|_| servers.query().is_ok()));
+}
+
+fn serve_the_time(socket: &UdpSocket, signer: &TimeSigner, (time, delay): (u64, u64)) {
+    let mut request = [0; 2048];
+    while let Ok((length, client)) = socket.recv_from(&mut request) {
+        std::thread::sleep(Duration::from_millis(delay));
+        socket.send_to(&signer.answer(&request[..length], time).unwrap(), client).unwrap();
+    }
 }

@@ -45,10 +45,24 @@ impl World {
 
     pub fn read_a_key(&mut self, id: ProgramId) {
         let (key, blocks) = (self.any_key(), ModelBlocks(self.disk(id)));
-        let read = self.instance(id).read_through(&blocks, |view| view.get(&key).map(tag));
+        let look = |view: &View| view.get(&key).map(tag);
+        let read = if self.plan.checks_owners && !self.has_a_write_in_doubt(id, &key) {
+            let found = self.instance(id).hold_state().map(|it| it.read_through(&blocks, look));
+            found.and_then(|found| Ok((found, self.instance(id).check_owner()?)))
+        } else {
+            self.instance(id).read_through(&blocks, look)
+        };
         let found = read.as_ref().map_or(Ok(None), |(found, _)| found.clone());
         let line = self.begin(id, Op::Read { key, value: found.clone().unwrap_or_default() });
         self.wait_for(id, line, read.map(|(_, ticket)| ticket), found.err());
+    }
+
+    fn has_a_write_in_doubt(&self, id: ProgramId, wanted: &str) -> bool {
+        let mut in_doubt = self.history.iter().filter(|call| call.outcome == Outcome::Unknown);
+        in_doubt.any(|call| {
+            matches!(&call.op, Op::Write { key, .. } if key == wanted)
+                && call.instance.ends_with(&format!("-{id}"))
+        })
     }
 
     pub fn write_a_key(&mut self, id: ProgramId) {

@@ -1,7 +1,9 @@
 //! Launches with a mounted directory that must not start.
 
 use super::{HeldPort, can_mount_with, shell_on};
-use crate::support::{BINARY, Dev, Mesh, Process, Program, run, tallyguard};
+use crate::confinement::{by_limited_key, limit_a_key};
+use crate::launches::ordinary_user_in;
+use crate::support::{BINARY, Dev, Mesh, Process, Program, Slot, run, tallyguard};
 use std::fs;
 use tallyguard_channel::TlsIdentity;
 
@@ -88,4 +90,29 @@ fn a_platform_without_fuse_or_the_right_to_mount_refuses_and_says_why() {
         let _dev = Process::spawn(dev.arg(&mesh.dir)).expect_ready();
         run(&mut shell_on(&mesh, &mesh.scratch("disk"), &[], "true")).fails(1, words);
     }
+}
+
+#[test]
+fn an_ordinary_users_platform_refuses_and_says_why() {
+    let (_slot, home) = (Slot::take(), tempfile::tempdir().unwrap());
+    let as_user = ordinary_user_in(home.path());
+    let _dev = Process::spawn(&mut as_user("dev --dir mesh --nodes 3")).expect_ready();
+    let launch = "run sh --mount /data --mesh mesh --volume v --disk d --timeout 60 -- -c :";
+    run(&mut as_user(launch)).fails(1, "needs a platform that runs as root");
+    assert_eq!(fs::read_dir(home.path().join("d")).unwrap().count(), 0);
+}
+
+#[test]
+fn a_pack_that_a_limited_key_has_signed_is_refused_with_the_reason() {
+    if !can_mount_with(&[]) {
+        return;
+    }
+    let mesh = Dev::start(&["--nodes=3"]);
+    limit_a_key(&mesh);
+    let pack = ["pack", "sh", "--mount=/data", "--out=a.pack", "--", "-c", ":"];
+    run(tallyguard().args(pack).current_dir(mesh.scratch(""))).ok();
+    let (pin, disk) = (TlsIdentity::generate(&[]).unwrap().pin().to_string(), mesh.scratch("disk"));
+    let mut launch = by_limited_key(&mesh, "trial-1", "./a.pack", &["--caller", &pin], &disk);
+    run(launch.arg("--set=listen=127.0.0.1:0")).fails(1, "a key with limits cannot sign a mounted");
+    assert_eq!(fs::read_dir(disk).unwrap().count(), 0);
 }

@@ -7,7 +7,7 @@ use tallyguard_files::{CommitPace, FileError, FileSystem, ROOT};
 use tallyguard_sdk::{Code, Error, Options, TICK, blocking, limits};
 
 #[test]
-fn a_fenced_file_system_answers_no_sync_even_with_nothing_to_write() {
+fn a_fenced_file_system_releases_no_reply_even_with_nothing_to_write() {
     let site = Site::new();
     let old = site.boot(CommitPace::default()).unwrap();
     old.acks().wait().unwrap();
@@ -22,6 +22,45 @@ fn a_fenced_file_system_answers_no_sync_even_with_nothing_to_write() {
 }
 
 #[test]
+fn a_fenced_file_system_answers_no_sync_of_a_change_and_no_held_write() {
+    let site = Site::new();
+    let old = site.boot(CommitPace::default()).unwrap();
+    let file = create(&old, "file");
+    old.acks().wait().unwrap();
+    let _new = site.mesh.open("files", &site.disk.snapshot()).unwrap();
+
+    let (outage, (answer, answered)) = (site.mesh.cell(), mpsc::channel());
+    let to_the_write = answer.clone();
+    old.write_held(file, 0, b"held").unwrap().when_saved(move || to_the_write.send(()).unwrap());
+    old.write(file, 9, b"plain").unwrap();
+    old.acks().when_saved(move || answer.send(()).unwrap());
+    drop(outage);
+    assert_eq!(old.acks().ended().code(), Code::Fenced);
+    assert_eq!(answered.try_recv(), Err(TryRecvError::Empty));
+}
+
+#[test]
+fn a_reply_passes_a_held_write_but_not_one_that_has_returned() {
+    let site = Site::new();
+    let files = site.boot(CommitPace::default()).unwrap();
+    let file = create(&files, "file");
+    files.acks().wait().unwrap();
+
+    let (stalled_disk, (answer, answered)) = (site.disk.files(), mpsc::channel());
+    let [write, reply] = ["write", "reply"].map(|name| {
+        let answer = answer.clone();
+        move || answer.send(name).unwrap()
+    });
+    files.write_held(file, 0, b"held").unwrap().when_saved(write);
+    files.acks().wait().unwrap();
+    files.set_record("plain", vec![1]).unwrap();
+    files.acks().then(reply);
+    assert!(answered.recv_timeout(Duration::from_millis(300)).is_err());
+    drop(stalled_disk);
+    assert_eq!(Vec::from_iter(answered.iter().take(2)), ["write", "reply"]);
+}
+
+#[test]
 fn a_sync_waits_through_an_outage_that_outlasts_the_volumes_timeout() {
     let Site { mesh, disk } = &Site::new();
     let options = Options { timeout: 5 * TICK, ..Options::default() };
@@ -32,7 +71,7 @@ fn a_sync_waits_through_an_outage_that_outlasts_the_volumes_timeout() {
 
     let (outage, (answer, answered)) = (mesh.cell(), mpsc::channel());
     create(&files, "file");
-    files.acks().then(move || answer.send(()).unwrap());
+    files.acks().when_saved(move || answer.send(()).unwrap());
     for _ in 0..2 {
         assert_eq!(volume.get("any").unwrap_err().code(), Code::Unavailable);
     }

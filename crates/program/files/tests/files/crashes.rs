@@ -9,7 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
+use std::sync::mpsc;
 use std::time::Duration;
+use tallyguard_protocol::planted::Bug;
 use tallyguard_files::{
     AttributeChanges, CommitPace, FileError, FileSystem, InodeKind, InodeNumber, ROOT, Replacing,
 };
@@ -17,9 +19,9 @@ use tallyguard_files::{
 const BLOCK: u64 = 4096;
 /// Commits fall between any two steps, even of one removal.
 const EAGER: CommitPace =
-    CommitPace { interval: Duration::from_millis(1), bytes: 1, blocks_in_a_step: 2 };
+    CommitPace { interval: Duration::from_millis(1), bytes: 1, blocks_in_a_step: 2, ..LAZY };
 /// Most calls are still staged when the crash comes.
-const LAZY: CommitPace = CommitPace { interval: Duration::MAX, bytes: 40_000, blocks_in_a_step: 3 };
+const LAZY: CommitPace = CommitPace { interval: Duration::MAX, bytes: 40_000, unacked_bytes: usize::MAX, blocks_in_a_step: 3 };
 
 /// By path, a file's links and contents. A directory has none.
 type Tree = BTreeMap<String, Option<(u64, Vec<u8>)>>;
@@ -28,7 +30,8 @@ type Tree = BTreeMap<String, Option<(u64, Vec<u8>)>>;
 enum Call {
     MakeFile,
     MakeDirectory,
-    Write { offset: u64, byte: u8, length: usize },
+    /// One that is held returns only once it is saved.
+    Write { offset: u64, byte: u8, length: usize, is_held: bool },
     Resize(u64),
     Link(String),
     Rename(String, Replacing),
@@ -54,7 +57,8 @@ fn random_call(random: &mut StdRng, tree: &Tree) -> (String, Call) {
         2 => return (path(random, false), Call::MakeDirectory),
         3..8 => {
             let (offset, length) = (place(random), place(random) as usize);
-            Call::Write { offset, byte: random.random_range(0..5), length }
+            let (byte, is_held) = (random.random_range(0..5), random.random_ratio(1, 4));
+            Call::Write { offset, byte, length, is_held }
         }
         8..11 => Call::Resize(place(random)),
         11 => Call::Link(path(random, false)),
@@ -76,7 +80,7 @@ fn call_the_model(top: &Path, path: &str, call: &Call) -> std::io::Result<()> {
     match *call {
         Call::MakeFile => File::create_new(&path).map(drop),
         Call::MakeDirectory => fs::create_dir(&path),
-        Call::Write { offset, byte, length } => open()?.write_all_at(&vec![byte; length], offset),
+        Call::Write { offset, byte, length, .. } => open()?.write_all_at(&vec![byte; length], offset),
         Call::Resize(size) => open()?.set_len(size),
         Call::Link(ref to) => fs::hard_link(&path, top.join(to)),
         Call::Rename(ref to, how) => {
@@ -97,6 +101,12 @@ fn resolve<'a>(files: &FileSystem, path: &'a str) -> Result<(InodeNumber, &'a [u
     Ok((files.look_up(resolve(files, above)?)?.0, name.as_bytes()))
 }
 
+fn wait_for(begin: impl FnOnce(Box<dyn FnOnce() + Send>)) {
+    let (done, is_done) = mpsc::channel();
+    begin(Box::new(move || done.send(()).unwrap()));
+    is_done.recv().unwrap();
+}
+
 fn call_the_files(files: &FileSystem, path: &str, call: &Call) -> Result<(), FileError> {
     let place = resolve(files, path)?;
     let number = || files.look_up(place).map(|found| found.0);
@@ -104,7 +114,14 @@ fn call_the_files(files: &FileSystem, path: &str, call: &Call) -> Result<(), Fil
     match *call {
         Call::MakeFile => make(InodeKind::File),
         Call::MakeDirectory => make(InodeKind::Directory { parent: 0 }),
-        Call::Write { offset, byte, length } => files.write(number()?, offset, &vec![byte; length]),
+        Call::Write { offset, byte, length, is_held: false } => {
+            files.write(number()?, offset, &vec![byte; length])
+        }
+        Call::Write { offset, byte, length, is_held: true } => {
+            let held = files.write_held(number()?, offset, &vec![byte; length])?;
+            wait_for(|done| held.when_saved(done));
+            Ok(())
+        }
         Call::Resize(size) => {
             let changes = AttributeChanges { size: Some(size), ..Default::default() };
             files.set_attributes(number()?, changes).map(drop)
@@ -208,10 +225,15 @@ fn play(seed: u64, pace: CommitPace) -> usize {
         let mut now = Tree::new();
         tree_of_the_model(model.path(), "", &mut now);
         assert!(Walk::of(&files).tree == now, "{story}: the files differ from the model");
+        let mut is_promised = outcome.is_ok() && matches!(call, Call::Write { is_held: true, .. });
         if random.random_ratio(1, 8) {
-            files.acks().wait().unwrap();
-            allowed.clear();
+            match random.random() {
+                true => wait_for(|sync| files.acks().when_saved(sync)),
+                false => wait_for(|reply| files.acks().then(reply)),
+            }
+            is_promised = true;
         }
+        allowed.retain(|_| !is_promised);
         allowed.push(now);
 
         let found = tree_after_a_crash(&site);
@@ -226,6 +248,16 @@ fn play(seed: u64, pace: CommitPace) -> usize {
 fn a_crash_after_any_call_leaves_the_calls_up_to_some_point_past_the_last_sync() {
     let losses: usize = (0..4).map(|seed| play(seed, LAZY)).sum();
     assert!(losses > 0, "no crash came before a commit, so little was tested");
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "planted bugs need debug assertions")]
+fn a_sync_a_reply_or_a_held_write_that_waits_for_too_little_is_caught() {
+    for bug in [Bug::SyncSkipsChanges, Bug::ReplySkipsChanges, Bug::HeldWriteSkipsItself] {
+        let played = bug.plant(|| std::panic::catch_unwind(|| (0..4).map(|it| play(it, LAZY)).max()));
+        let said = played.unwrap_err().downcast::<String>().unwrap();
+        assert!(said.contains("no prefix of the calls is left"), "{bug:?}: {said}");
+    }
 }
 
 #[test]

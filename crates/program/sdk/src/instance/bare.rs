@@ -122,7 +122,7 @@ impl BareInstance {
     }
 
     pub(super) fn receive(&mut self, frame: &[u8]) {
-        if self.checks.hear(frame, &self.channel) {
+        if self.renewal.is_none() && self.checks.hear(frame, &self.channel) {
             self.demand_confirmation();
         }
         let Some(heard) = self.channel.hear(frame) else { return };

@@ -53,6 +53,57 @@ fn held_and_replayed_replies_confirm_no_later_read() {
     assert!(Bug::UnconfirmedRead.plant(stale_read_is_served));
 }
 
+/// The same for a check of the owner. The held reply is to an earlier check.
+fn stale_check_succeeds() -> bool {
+    let mut rig = Rig::new(0);
+    let old = rig.boot(0).unwrap();
+    rig.put(old, "key", "secret").unwrap();
+    rig.instance(old).check_owner().unwrap();
+    while rig.step_where(|event| !matches!(event, Event::Reply(_))) {}
+    rig.programs[old].paused = true;
+    rig.boot(0).unwrap();
+
+    let ticket = rig.instance(old).check_owner().unwrap();
+    rig.programs[old].paused = false;
+    while rig.step_where(|event| matches!(event, Event::Reply(_))) {}
+    for reply in rig.programs[old].replies.clone().iter().rev() {
+        rig.instance(old).receive(reply);
+    }
+    let outcome = rig.wait(old, ticket);
+    assert!(matches!(outcome, Ok(_) | Err(Error::Fenced)), "{outcome:?}");
+    outcome.is_ok()
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "planted bugs need debug assertions")]
+fn held_and_replayed_replies_confirm_no_later_check() {
+    assert!(!stale_check_succeeds());
+    assert!(Bug::EarlierCheckCounts.plant(stale_check_succeeds));
+    assert!(Bug::CheckTakesAnyOwner.plant(stale_check_succeeds));
+}
+
+#[test]
+fn a_check_passes_a_write_at_each_of_its_steps_and_costs_it_no_resend() {
+    let mut rig = Rig::new(0);
+    let program = rig.boot(0).unwrap();
+    let write = rig.start_put(program, "a", "1");
+    let before_the_sync = rig.instance(program).check_owner().unwrap();
+    while rig.step_where(|event| !event.is_disk()) {}
+    assert!(matches!(rig.instance(program).outcome(&before_the_sync), Some(Ok(_))));
+
+    while rig.step_where(Event::is_disk) {}
+    while rig.step_where(|event| !matches!(event, Event::Reply(_))) {}
+    let ack = rig.programs[program].events.drain(..).collect::<Vec<_>>();
+    let before_the_ack = rig.instance(program).check_owner().unwrap();
+    while rig.step_where(|_| true) {}
+    assert!(matches!(rig.instance(program).outcome(&before_the_ack), Some(Ok(_))));
+    assert_eq!(rig.instance(program).outcome(&write), None);
+
+    rig.programs[program].events.extend(ack);
+    while rig.step_where(|event| matches!(event, Event::Reply(_))) {}
+    assert!(matches!(rig.instance(program).outcome(&write), Some(Ok(_))));
+}
+
 #[test]
 fn a_read_waits_for_the_ack_of_every_write_that_it_saw() {
     let mut rig = Rig::new(0);
