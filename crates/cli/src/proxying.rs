@@ -6,7 +6,7 @@ use tallyguard_daemon::logging;
 const THREADS: usize = 2;
 
 pub fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
-    tokio::runtime::Builder::new_multi_thread().worker_threads(std::env::var("PROXY_THREADS").map_or(THREADS, |it| it.parse().unwrap())).enable_all().build()
+    tokio::runtime::Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()
 }
 
 pub fn warn(why: &ChannelError) {

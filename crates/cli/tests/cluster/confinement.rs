@@ -22,7 +22,13 @@ pub fn limit_a_key(mesh: &Mesh) {
 }
 
 /// Signs `image` for `volume` with the limited key, and returns the command that launches it.
-pub fn by_limited_key(mesh: &Mesh, volume: &str, image: &str, args: &[&str], disk: &Path) -> Command {
+pub fn by_limited_key(
+    mesh: &Mesh,
+    volume: &str,
+    image: &str,
+    args: &[&str],
+    disk: &Path,
+) -> Command {
     let mut sign = mesh.command(&["manifest", "program", "--signing-key", "limited.key"]);
     sign.args(["--name", "any", "--security-version", "1", "--out", "manifests"]);
     run(sign.args(["--image", image, "--volume", volume, "--"]).args(args)).ok();

@@ -187,7 +187,8 @@ fn an_ordinary_user_runs_a_mesh_from_a_private_directory() {
 
 #[test]
 fn node_loads_a_measured_script() {
-    let Some(node) = ["/usr/bin/node", "/usr/local/bin/node"].into_iter().find(|it| Path::new(it).exists())
+    let Some(node) =
+        ["/usr/bin/node", "/usr/local/bin/node"].into_iter().find(|it| Path::new(it).exists())
     else {
         return std::io::stderr().write_all(b"SKIPPED a test of Node.js: it needs node\n").unwrap();
     };

@@ -78,7 +78,8 @@ impl Enclosure {
         let fuse = File::options().read(true).write(true).open("/dev/fuse");
         let fuse = fuse.map_err(needs("FUSE, and /dev/fuse cannot be opened"))?;
         // The mounts of the new namespace will be out of reach by the time that these are needed.
-        let (settings, null) = (File::open(DEVICE_SETTINGS), File::options().write(true).open("/dev/null")?);
+        let (settings, null) =
+            (File::open(DEVICE_SETTINGS), File::options().write(true).open("/dev/null")?);
         let (outside, inside) = UnixStream::pair()?;
         channel::send(&outside, &LaunchPart::FirstProcess, &[])?;
 
@@ -114,7 +115,11 @@ impl Enclosure {
         let read_ahead = settings.and_then(|it| open_read_ahead(&it, &at)).unwrap_or(null);
 
         channel::send(enclave, &LaunchPart::Enclave, &[])?;
-        channel::send(enclave, &Enclosed { user }, &[fuse.as_fd(), outside.as_fd(), read_ahead.as_fd()])?;
+        channel::send(
+            enclave,
+            &Enclosed { user },
+            &[fuse.as_fd(), outside.as_fd(), read_ahead.as_fd()],
+        )?;
         Ok(enclosure)
     }
 }

@@ -12,7 +12,7 @@ use std::task::{Context, Poll};
 use tallyguard_sdk::{Error, Pending};
 
 /// With one, a reply would wait for half a round more. With many, relays would pace this volume's writes too.
-pub static CHECKS_AT_ONCE: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(1);
+const CHECKS_AT_ONCE: usize = 2;
 
 pub(crate) type AfterAck = Box<dyn FnOnce() + Send>;
 pub(crate) type VolumeCall = Pin<Box<dyn Future<Output = Result<(), Error>> + Send>>;
@@ -81,7 +81,7 @@ impl HeldWrite<'_> {
 struct AckFollower<'a> {
     staging: &'a Staging,
     commits: VecDeque<CommitUnderWay>,
-    checks: VecDeque<(CheckNumber, Pending<()>, std::time::Instant)>,
+    checks: VecDeque<(CheckNumber, Pending<()>)>,
 }
 
 /// Returns why the file system ends.
@@ -113,17 +113,17 @@ impl AckFollower<'_> {
         let released = Vec::from_iter(state.waiting.take_released());
         let has_new_commit = self.commits.is_empty() && !state.commits.is_empty();
         self.commits.append(&mut state.commits);
-        let most = CHECKS_AT_ONCE.load(std::sync::atomic::Ordering::Relaxed);
-        let may_check = self.checks.len() < most;
+        let may_check = self.checks.len() < CHECKS_AT_ONCE;
         let check =
             (may_check && state.waiting.wants_a_check()).then(|| state.waiting.begin_check());
         // Otherwise the end of a call that is under way wakes this thread in time.
         state.follower.wakes_for_a_commit = self.commits.is_empty();
-        state.follower.wakes_for_a_check = self.checks.len() + usize::from(check.is_some()) < most;
+        state.follower.wakes_for_a_check =
+            self.checks.len() + usize::from(check.is_some()) < CHECKS_AT_ONCE;
         state.follower.waker = Some(context.waker().clone());
         drop(state);
 
-        self.checks.extend(check.map(|number| (number, self.staging.volume.check_owner(), std::time::Instant::now())));
+        self.checks.extend(check.map(|number| (number, self.staging.volume.check_owner())));
         released.into_iter().for_each(|then| then());
         if has_made_room {
             self.staging.progress.notify_all();
@@ -153,14 +153,13 @@ impl AckFollower<'_> {
     /// The last check that has succeeded now, or 0.
     fn poll_checks(&mut self, context: &mut Context) -> Result<CheckNumber, Error> {
         let mut last = 0;
-        while let Some((number, call, t)) = self.checks.front_mut() {
+        while let Some((number, call)) = self.checks.front_mut() {
             match Pin::new(&mut *call).poll(context) {
                 Poll::Pending => break,
                 Poll::Ready(Err(why)) if is_passing(&why) => {
                     *call = self.staging.volume.check_owner();
                 }
                 Poll::Ready(outcome) => {
-                    crate::stats::note(1, *t);
                     last = outcome.map(|()| *number)?;
                     self.checks.pop_front();
                 }

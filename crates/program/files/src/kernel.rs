@@ -30,6 +30,7 @@ const MAX_WRITE: u32 = 1 << 20;
 const CLAIMED_ROOM: u64 = 1 << 32;
 /// A segment is read in spans of 256 KiB, so the usual 128 would read each two or three times, and one at a time.
 const READ_AHEAD_KIB: usize = 4096;
+/// As many as the kernel has reads ahead under way.
 const THREADS: usize = 16;
 
 pub struct FuseServer {
@@ -45,7 +46,7 @@ pub struct FuseServer {
     turn: Arc<RequestTurn>,
 }
 
-/// A request to a file system that has ended is never answered.
+/// A request to a file system that has ended is never answered. Then the thread waits for its turn to take another.
 macro_rules! answer {
     ($self:ident, $reply:ident, $result:expr, |$value:pat_param| $ok:expr) => {{
         match $result {
@@ -70,7 +71,7 @@ impl FuseServer {
     pub fn config() -> Config {
         let mut config = Config::default();
         config.mount_options = vec![MountOption::DefaultPermissions, MountOption::NoAtime];
-        (config.acl, config.n_threads) = (SessionACL::All, Some(knob("fuse", THREADS)));
+        (config.acl, config.n_threads) = (SessionACL::All, Some(THREADS));
         config
     }
 
@@ -80,7 +81,7 @@ impl FuseServer {
         let watched = device.try_clone()?;
         self.turn.device.get_or_init(|| watched);
         let session = Session::from_fd(self, device, SessionACL::All, Self::config())?;
-        read_ahead.write_all(knob("ra", READ_AHEAD_KIB).to_string().as_bytes())?;
+        read_ahead.write_all(READ_AHEAD_KIB.to_string().as_bytes())?;
         session.run()
     }
 
@@ -218,9 +219,7 @@ impl Filesystem for FuseServer {
     }
 
     fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        let t = std::time::Instant::now();
         let inode = self.files.attributes(ino.0);
-        crate::stats::note(6, t);
         answer!(self, reply, inode, |it| reply.attr(&CACHED_FOR, &self.shown(ino.0, it)));
     }
 
@@ -347,10 +346,7 @@ impl Filesystem for FuseServer {
         reply: ReplyData,
     ) {
         self.turn.pass_on();
-        let t = std::time::Instant::now();
-        let read = self.files.read(ino.0, offset, length as usize);
-        crate::stats::note(4, t);
-        answer!(self, reply, read, |it| reply.data(&it));
+        answer!(self, reply, self.files.read(ino.0, offset, length as usize), |it| reply.data(&it));
     }
 
     fn write(
@@ -369,15 +365,11 @@ impl Filesystem for FuseServer {
         if self.files.is_crowded() {
             self.turn.pass_on();
         }
-        let t = std::time::Instant::now();
         if locked(&self.habit).note_write(ino.0) {
             let held = self.files.write_held(ino.0, offset, data);
-            crate::stats::note(3, t);
             answer!(self, reply, held, |it| it.when_saved(move || reply.written(length)));
         } else {
-            let written = self.files.write(ino.0, offset, data);
-            crate::stats::note(2, t);
-            answer!(self, reply, written, |()| reply.written(length));
+            answer!(self, reply, self.files.write(ino.0, offset, data), |()| reply.written(length));
         }
     }
 
@@ -454,8 +446,3 @@ impl Filesystem for FuseServer {
         self.sync(reply);
     }
 }
-
-pub fn knob(name: &str, usual: usize) -> usize {
-    KNOBS.get().and_then(|it| it.split(',').find_map(|it| it.strip_prefix(name)?.strip_prefix(':')?.parse().ok())).unwrap_or(usual)
-}
-pub static KNOBS: std::sync::OnceLock<String> = std::sync::OnceLock::new();

@@ -15,15 +15,13 @@ mod keys;
 mod names;
 mod request_turn;
 mod staged_view;
-mod stats;
 mod staging;
 mod sync_habit;
 mod waiting;
 
-pub use sync_habit::HOLD;
-pub use acks::{Acks, HeldWrite, CHECKS_AT_ONCE};
+pub use acks::{Acks, HeldWrite};
 pub use calls::{AttributeChanges, FileSystem, NewFile, Replacing};
 pub use change::FileError;
 pub use format::{FileNode, FileOwner, InodeKind, InodeNumber, ListedName, OwnerNumber, ROOT};
-pub use kernel::{FuseServer, knob, KNOBS};
+pub use kernel::FuseServer;
 pub use staging::CommitPace;

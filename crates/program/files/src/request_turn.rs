@@ -8,7 +8,9 @@ use rustix::event::{PollFd, PollFlags, poll};
 use std::cell::RefCell;
 use std::os::fd::OwnedFd;
 use std::sync::{Arc, Condvar, Mutex, OnceLock};
-use std::time::{Duration, Instant};
+use tallyguard_io::{Awaited, BusyPoll};
+
+const POISONED: &str = "no holder of the lock panics";
 
 thread_local! {
     /// A thread that ends, as at an unmount, so passes the turn on.
@@ -22,11 +24,11 @@ pub(crate) struct RequestTurn {
     passed_on: Condvar,
 }
 
-struct HeldRequestTurn(Arc<RequestTurn>);
+struct HeldRequestTurn(Arc<RequestTurn>, BusyPoll);
 
 impl Drop for HeldRequestTurn {
     fn drop(&mut self) {
-        *self.0.is_taken.lock().expect("no holder of the lock panics") = false;
+        *self.0.is_taken.lock().expect(POISONED) = false;
         self.0.passed_on.notify_one();
     }
 }
@@ -38,22 +40,20 @@ impl RequestTurn {
 
     /// Returns once this thread should read the device.
     pub fn await_request(self: &Arc<Self>) {
-        if crate::knob("turn", 1) == 0 {
-            return;
-        }
         HELD.with_borrow_mut(|held| {
-            held.get_or_insert_with(|| {
-                let is_taken = self.is_taken.lock().and_then(|it| self.passed_on.wait_while(it, |it| *it));
-                *is_taken.expect("no holder of the lock panics") = true;
-                HeldRequestTurn(self.clone())
+            let HeldRequestTurn(_, waits) = held.get_or_insert_with(|| self.take());
+            let Some(device) = self.device.get() else { return };
+            // If it fails, the read that follows does the waiting.
+            let _ = waits.wait(Awaited::Stream, None, |limit| {
+                let limit = limit.and_then(|it| it.try_into().ok());
+                Ok(poll(&mut [PollFd::new(device, PollFlags::IN)], limit.as_ref())? > 0)
             });
         });
-        let Some(device) = self.device.get() else { return };
-        let (began, awake) = (Instant::now(), Duration::from_micros(crate::knob("spin", 150) as u64));
-        let has_request =
-            || poll(&mut [PollFd::new(device, PollFlags::IN)], Some(&Default::default())) != Ok(0);
-        while began.elapsed() < awake && !has_request() {
-            std::thread::yield_now();
-        }
+    }
+
+    fn take(self: &Arc<Self>) -> HeldRequestTurn {
+        let is_taken = self.is_taken.lock().expect(POISONED);
+        *self.passed_on.wait_while(is_taken, |it| *it).expect(POISONED) = true;
+        HeldRequestTurn(self.clone(), BusyPoll::default())
     }
 }

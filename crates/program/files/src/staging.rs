@@ -113,7 +113,6 @@ impl Staging {
         let (staged, state, wanted, progress, ending) = Default::default();
         let staging = Arc::new(Self { volume, pace, staged, state, wanted, progress, ending });
         staging.spawn("files-commit", Self::commit_for_ever)?;
-        std::thread::spawn(crate::stats::run);
         staging.spawn("files-ack", acks::follow)?;
         Ok(staging)
     }
@@ -155,10 +154,7 @@ impl Staging {
         if is_due {
             self.wake_committer();
         }
-        let (t, r) = (std::time::Instant::now(), self.has_room());
-        let o = self.wait_until(|it| it.ended.is_none() && it.has_room(self.pace)).map(|()| change);
-        if !r { crate::stats::note(5, t); }
-        o
+        self.wait_until(|it| it.ended.is_none() && it.has_room(self.pace)).map(|()| change)
     }
 
     /// Returns whether the caller must see to a commit.
@@ -238,7 +234,6 @@ impl Staging {
         if staged.is_empty() {
             return Ok(());
         }
-        let t = std::time::Instant::now();
         let call = self.volume.transact(|tx| {
             if adds_nothing {
                 tx.mark_as_deletion();
@@ -253,8 +248,7 @@ impl Staging {
         let (committed, mut state) = (std::mem::take(&mut *staged), self.state());
         let (was_full, last, bytes) =
             (!state.has_room(self.pace), state.last_staged, bytes_of(&committed));
-        let call = Box::pin(async move { let o = call.await.map(drop); crate::stats::note(0, t); o });
-        crate::stats::note(7, t);
+        let call = Box::pin(async { call.await.map(drop) });
         state.commits.push_back(CommitUnderWay { call, last, bytes });
         (state.last_committed, state.staged_bytes, state.staged_growth) = (last, 0, 0);
         state.unacked_bytes += bytes;

@@ -7,8 +7,6 @@
 use crate::format::InodeNumber;
 use crate::waiting::ChangeNumber;
 
-pub static HOLD: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(1);
-
 #[derive(Default)]
 pub(crate) struct SyncHabit {
     /// The last change before the last sync.
@@ -30,11 +28,36 @@ impl SyncHabit {
         let changes = last_change.saturating_sub(self.synced);
         self.synced += changes;
         if changes > 0 {
-            self.log = match HOLD.load(std::sync::atomic::Ordering::Relaxed) {
-                0 => None,
-                1 => Some(file).filter(|_| changes == 1 && self.last_written == file),
-                _ => Some(file),
-            };
+            self.log = Some(file).filter(|_| changes == 1 && self.last_written == file);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each digit is a write to that file, and `s` syncs file 1. A held write comes back as `H`.
+    fn held(calls: &str) -> String {
+        let (mut habit, mut changes) = (SyncHabit::default(), 0);
+        let play = |call: char| match call.to_digit(10) {
+            Some(file) => {
+                changes += 1;
+                if habit.note_write(file.into()) { 'H' } else { call }
+            }
+            None => {
+                habit.note_sync(1, changes);
+                call
+            }
+        };
+        calls.chars().map(play).collect()
+    }
+
+    #[test]
+    fn only_the_write_after_a_sync_of_one_write_is_held() {
+        assert_eq!(held("1s1s1ss1s"), "1sHsHssHs");
+        assert_eq!(held("1s111s11s1"), "1sH11s11s1");
+        assert_eq!(held("1s21s1s1"), "1s2Hs1sH");
+        assert_eq!(held("2s2s1"), "2s2s1");
     }
 }

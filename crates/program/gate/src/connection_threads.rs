@@ -14,6 +14,10 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::{Notify, oneshot};
 
 const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
+const MOST_THREADS: usize = 4;
+/// About what a sleep costs the sleeper and its waker.
+const GAP_IN_A_BURST: Duration = Duration::from_micros(150);
+const LEAST_CORES_TO_STAY_AWAKE: usize = 4;
 
 struct ConnectionThread {
     runtime: Handle,
@@ -25,7 +29,8 @@ pub(crate) async fn accept_for_ever<F: Future<Output = io::Result<()>> + Send + 
     listener: std::net::TcpListener,
     attend: impl Fn(tokio::net::TcpStream) -> F + Clone + Send + 'static,
 ) -> io::Result<()> {
-    static THREADS: tokio::sync::OnceCell<Vec<ConnectionThread>> = tokio::sync::OnceCell::const_new();
+    static THREADS: tokio::sync::OnceCell<Vec<ConnectionThread>> =
+        tokio::sync::OnceCell::const_new();
     let threads = THREADS.get_or_try_init(start_threads).await?;
     listener.set_nonblocking(true)?;
     let listener = TcpListener::from_std(listener)?;
@@ -38,14 +43,11 @@ pub(crate) async fn accept_for_ever<F: Future<Output = io::Result<()>> + Send + 
     unreachable!("there is a thread")
 }
 
-fn knob(name: &str, usual: usize) -> usize {
-    std::env::var(name).map_or(tallyguard_files::knob(name, usual), |it| it.parse().unwrap())
-}
-
 async fn start_threads() -> io::Result<Vec<ConnectionThread>> {
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+    let awake = if cores >= LEAST_CORES_TO_STAY_AWAKE { GAP_IN_A_BURST } else { Duration::ZERO };
     let mut threads = Vec::new();
-    for _ in 0..knob("loops", (cores / 2).clamp(1, 4)) {
+    for _ in 0..(cores / 2).clamp(1, MOST_THREADS) {
         let (tell, told) = oneshot::channel();
         let has_work = Arc::new(Notify::new());
         let watched = has_work.clone();
@@ -53,12 +55,13 @@ async fn start_threads() -> io::Result<Vec<ConnectionThread>> {
             match Builder::new_current_thread().enable_all().build() {
                 Ok(runtime) => {
                     let _ = tell.send(Ok(runtime.handle().clone()));
-                    runtime.block_on(stay_awake(&watched, Duration::from_micros(knob("awake", 150) as u64)));
+                    runtime.block_on(stay_awake(&watched, awake));
                 }
                 Err(why) => drop(tell.send(Err(why))),
             }
         })?;
-        threads.push(ConnectionThread { runtime: told.await.map_err(io::Error::other)??, has_work });
+        threads
+            .push(ConnectionThread { runtime: told.await.map_err(io::Error::other)??, has_work });
     }
     Ok(threads)
 }

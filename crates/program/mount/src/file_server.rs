@@ -22,7 +22,8 @@ use tokio::task::spawn_blocking;
 pub const AWAIT_READER: &str = "tallyguard.await-reader";
 /// How long clients get to take their last replies, and the host to take the last line.
 const PARTING_PATIENCE: Duration = Duration::from_secs(5);
-const GATE_THREADS: usize = 2;
+/// The gate has its own for connections.
+const THREADS: usize = 2;
 
 pub fn main() -> ! {
     // Unwinding would drop a reply to the kernel, and so fail one of the program's calls.
@@ -32,7 +33,7 @@ pub fn main() -> ! {
     }));
     exit(boot().and_then(|server| {
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
-        let runtime = runtime.worker_threads(tallyguard_files::knob("gate", GATE_THREADS)).enable_all().build()?;
+        let runtime = runtime.worker_threads(THREADS).enable_all().build()?;
         // Dropping the runtime would wait for its blocked threads.
         exit(runtime.block_on(server.serve()))
     }))
@@ -80,9 +81,6 @@ fn boot() -> Result<FileServer, Error> {
         .map_err(|why| Error::BadLaunch(format!("cannot serve on {address}: {why}")))?;
     let awaits_reader = setting(&enclave, AWAIT_READER)?.unwrap_or(false);
 
-    tallyguard_files::KNOBS.set(setting(&enclave, "knobs")?.unwrap_or_default()).unwrap();
-    tallyguard_files::HOLD.store(tallyguard_files::knob("hold", 1), std::sync::atomic::Ordering::Relaxed);
-    tallyguard_files::CHECKS_AT_ONCE.store(tallyguard_files::knob("checks", 1), std::sync::atomic::Ordering::Relaxed);
     let volume = pollster::block_on(tallyguard_sdk::open_in(enclave))?;
     let files = Arc::new(FileSystem::open(volume.clone(), CommitPace::default())?);
     // If the device were closed before this process ends, the program's calls would fail.

@@ -11,17 +11,22 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::mpsc;
 use std::time::Duration;
-use tallyguard_protocol::planted::Bug;
 use tallyguard_files::{
     AttributeChanges, CommitPace, FileError, FileSystem, InodeKind, InodeNumber, ROOT, Replacing,
 };
+use tallyguard_protocol::planted::Bug;
 
 const BLOCK: u64 = 4096;
 /// Commits fall between any two steps, even of one removal.
 const EAGER: CommitPace =
     CommitPace { interval: Duration::from_millis(1), bytes: 1, blocks_in_a_step: 2, ..LAZY };
 /// Most calls are still staged when the crash comes.
-const LAZY: CommitPace = CommitPace { interval: Duration::MAX, bytes: 40_000, unacked_bytes: usize::MAX, blocks_in_a_step: 3 };
+const LAZY: CommitPace = CommitPace {
+    interval: Duration::MAX,
+    bytes: 40_000,
+    unacked_bytes: usize::MAX,
+    blocks_in_a_step: 3,
+};
 
 /// By path, a file's links and contents. A directory has none.
 type Tree = BTreeMap<String, Option<(u64, Vec<u8>)>>;
@@ -31,7 +36,12 @@ enum Call {
     MakeFile,
     MakeDirectory,
     /// One that is held returns only once it is saved.
-    Write { offset: u64, byte: u8, length: usize, is_held: bool },
+    Write {
+        offset: u64,
+        byte: u8,
+        length: usize,
+        is_held: bool,
+    },
     Resize(u64),
     Link(String),
     Rename(String, Replacing),
@@ -80,7 +90,9 @@ fn call_the_model(top: &Path, path: &str, call: &Call) -> std::io::Result<()> {
     match *call {
         Call::MakeFile => File::create_new(&path).map(drop),
         Call::MakeDirectory => fs::create_dir(&path),
-        Call::Write { offset, byte, length, .. } => open()?.write_all_at(&vec![byte; length], offset),
+        Call::Write { offset, byte, length, .. } => {
+            open()?.write_all_at(&vec![byte; length], offset)
+        }
         Call::Resize(size) => open()?.set_len(size),
         Call::Link(ref to) => fs::hard_link(&path, top.join(to)),
         Call::Rename(ref to, how) => {
@@ -254,7 +266,8 @@ fn a_crash_after_any_call_leaves_the_calls_up_to_some_point_past_the_last_sync()
 #[cfg_attr(not(debug_assertions), ignore = "planted bugs need debug assertions")]
 fn a_sync_a_reply_or_a_held_write_that_waits_for_too_little_is_caught() {
     for bug in [Bug::SyncSkipsChanges, Bug::ReplySkipsChanges, Bug::HeldWriteSkipsItself] {
-        let played = bug.plant(|| std::panic::catch_unwind(|| (0..4).map(|it| play(it, LAZY)).max()));
+        let played =
+            bug.plant(|| std::panic::catch_unwind(|| (0..4).map(|it| play(it, LAZY)).max()));
         let said = played.unwrap_err().downcast::<String>().unwrap();
         assert!(said.contains("no prefix of the calls is left"), "{bug:?}: {said}");
     }

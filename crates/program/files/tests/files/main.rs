@@ -2,6 +2,7 @@
 
 mod acks;
 mod crashes;
+mod large_files;
 
 use tallyguard_files::{CommitPace, FileOwner, FileSystem, InodeKind, InodeNumber, NewFile, ROOT};
 use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};

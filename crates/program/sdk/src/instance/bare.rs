@@ -229,7 +229,9 @@ impl BareInstance {
         self.check_serving()?;
         match kind {
             CallKind::Read | CallKind::Write => self.demand_confirmation(),
-            CallKind::OwnerCheck => self.checks.send(self.calls + 1, &self.channel, &mut self.outputs),
+            CallKind::OwnerCheck => {
+                self.checks.send(self.calls + 1, &self.channel, &mut self.outputs)
+            }
             CallKind::Close => self.ownership.course = Course::Close,
             CallKind::Destroy => self.ownership.course = Course::Destroy,
         }
