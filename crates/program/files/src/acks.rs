@@ -11,9 +11,6 @@ use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 use tallyguard_sdk::{Error, Pending};
 
-/// With one, a reply would wait for half a round more. With many, relays would pace this volume's writes too.
-const CHECKS_AT_ONCE: usize = 2;
-
 pub(crate) type AfterAck = Box<dyn FnOnce() + Send>;
 pub(crate) type VolumeCall = Pin<Box<dyn Future<Output = Result<(), Error>> + Send>>;
 
@@ -81,12 +78,13 @@ impl HeldWrite<'_> {
 struct AckFollower<'a> {
     staging: &'a Staging,
     commits: VecDeque<CommitUnderWay>,
-    checks: VecDeque<(CheckNumber, Pending<()>)>,
+    /// With more than one at a time, relays would pace this volume's requests.
+    check: Option<(CheckNumber, Pending<()>)>,
 }
 
 /// Returns why the file system ends.
 pub(crate) fn follow(staging: &Staging) -> Error {
-    let mut follower = AckFollower { staging, commits: VecDeque::new(), checks: VecDeque::new() };
+    let mut follower = AckFollower { staging, commits: VecDeque::new(), check: None };
     let following = std::future::poll_fn(|context| {
         loop {
             match follower.step(context) {
@@ -103,7 +101,7 @@ impl AckFollower<'_> {
     /// Returns whether there may be more to do at once.
     fn step(&mut self, context: &mut Context) -> Result<bool, Error> {
         let (acked, acked_bytes) = self.poll_commits(context)?;
-        let checked = self.poll_checks(context)?;
+        let checked = self.poll_check(context)?;
 
         let mut state = self.staging.state();
         state.ended.clone().map_or(Ok(()), Err)?;
@@ -113,17 +111,18 @@ impl AckFollower<'_> {
         let released = Vec::from_iter(state.waiting.take_released());
         let has_new_commit = self.commits.is_empty() && !state.commits.is_empty();
         self.commits.append(&mut state.commits);
-        let may_check = self.checks.len() < CHECKS_AT_ONCE;
+        let may_check = self.check.is_none();
         let check =
             (may_check && state.waiting.wants_a_check()).then(|| state.waiting.begin_check());
         // Otherwise the end of a call that is under way wakes this thread in time.
         state.follower.wakes_for_a_commit = self.commits.is_empty();
-        state.follower.wakes_for_a_check =
-            self.checks.len() + usize::from(check.is_some()) < CHECKS_AT_ONCE;
+        state.follower.wakes_for_a_check = may_check && check.is_none();
         state.follower.waker = Some(context.waker().clone());
         drop(state);
 
-        self.checks.extend(check.map(|number| (number, self.staging.volume.check_owner())));
+        if let Some(number) = check {
+            self.check = Some((number, self.staging.volume.check_owner()));
+        }
         released.into_iter().for_each(|then| then());
         if has_made_room {
             self.staging.progress.notify_all();
@@ -150,21 +149,21 @@ impl AckFollower<'_> {
         Ok((last, bytes))
     }
 
-    /// The last check that has succeeded now, or 0.
-    fn poll_checks(&mut self, context: &mut Context) -> Result<CheckNumber, Error> {
-        let mut last = 0;
-        while let Some((number, call)) = self.checks.front_mut() {
+    /// The check that has succeeded now, or 0.
+    fn poll_check(&mut self, context: &mut Context) -> Result<CheckNumber, Error> {
+        while let Some((number, call)) = &mut self.check {
             match Pin::new(&mut *call).poll(context) {
                 Poll::Pending => break,
                 Poll::Ready(Err(why)) if is_passing(&why) => {
                     *call = self.staging.volume.check_owner();
                 }
                 Poll::Ready(outcome) => {
-                    last = outcome.map(|()| *number)?;
-                    self.checks.pop_front();
+                    let number = *number;
+                    self.check = None;
+                    return outcome.map(|()| number);
                 }
             }
         }
-        Ok(last)
+        Ok(0)
     }
 }
