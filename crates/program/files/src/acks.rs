@@ -3,23 +3,13 @@
 //! That thread also reads the volume's link, which spares each answer a wake-up. So it must never wait for the
 //! staged changes, whose holder may be waiting for a store on that link.
 
-use crate::staging::{Staging, is_passing};
+use crate::staging::{CommitUnderWay, Staging, is_passing};
 use crate::waiting::{ChangeNumber, CheckNumber, WaitReason};
 use std::collections::VecDeque;
 use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 use tallyguard_sdk::{Error, Pending};
-
-pub(crate) type AfterAck = Box<dyn FnOnce() + Send>;
-pub(crate) type VolumeCall = Pin<Box<dyn Future<Output = Result<(), Error>> + Send>>;
-
-/// A commit that the volume has taken.
-pub(crate) struct CommitUnderWay {
-    pub call: VolumeCall,
-    pub last: ChangeNumber,
-    pub bytes: usize,
-}
 
 /// Tells when changes are saved. Clones are of the same file system.
 ///

@@ -1,6 +1,6 @@
 //! The file system's calls. They check no permissions, which the kernel has done.
 
-use crate::acks::{Acks, HeldWrite};
+use crate::acks::{self, Acks, HeldWrite};
 use crate::change::{FileCall, FileError, FileResult, malformed, require};
 use crate::contents::{BlockSweep, end_of};
 use crate::format::{
@@ -8,6 +8,7 @@ use crate::format::{
 };
 use crate::keys;
 use crate::names::NamePlace;
+use crate::staged_view::StagedView;
 use crate::staging::{CallReturns, CallWrites, CommitPace, Staging};
 use crate::waiting::ChangeNumber;
 use fuser::Errno;
@@ -61,7 +62,8 @@ impl FileSystem {
     ///
     /// It refuses a volume that holds other keys, or a later format.
     pub fn open(volume: Volume, pace: CommitPace) -> Result<Self, Error> {
-        let files = Self { staging: Staging::start(volume, pace)?, turn: Mutex::default() };
+        let files =
+            Self { staging: Staging::start(volume, pace, acks::follow)?, turn: Mutex::default() };
         match files.change(format_or_check).and_then(|()| files.finish_removals()) {
             Ok(()) => Ok(files),
             Err(FileError::Ended(why)) => Err(why),
@@ -219,7 +221,8 @@ impl FileSystem {
 
     /// A *record* is a value that is kept outside the directory, and is saved as a file would be.
     pub fn record(&self, name: &str) -> Result<Vec<u8>, Error> {
-        self.staging.view().with(&keys::record(name), |it| it.unwrap_or_default().to_vec())
+        StagedView::of(&self.staging)
+            .with(&keys::record(name), |it| it.unwrap_or_default().to_vec())
     }
 
     pub fn set_record(&self, name: &str, value: Vec<u8>) -> Result<(), Error> {
@@ -228,7 +231,7 @@ impl FileSystem {
     }
 
     fn look(&self) -> FileCall<'_> {
-        FileCall::new(self.staging.view())
+        FileCall::new(StagedView::of(&self.staging))
     }
 
     fn take_turn(&self) -> MutexGuard<'_, ()> {
@@ -265,7 +268,8 @@ impl FileSystem {
 
     fn finish_removals(&self) -> FileResult<()> {
         let marked = |prefix| -> Result<Vec<InodeNumber>, Error> {
-            let marks = self.staging.view().scan(&KeyRange::prefix(prefix), usize::MAX)?;
+            let marks =
+                StagedView::of(&self.staging).scan(&KeyRange::prefix(prefix), usize::MAX)?;
             marks.iter().map(|(key, _)| keys::last_number(key).ok_or_else(malformed)).collect()
         };
         marked(keys::ORPHANS)?.into_iter().try_for_each(|number| self.purge(number))?;

@@ -6,11 +6,15 @@ use std::sync::RwLockReadGuard;
 use tallyguard_sdk::{Error, KeyRange, Pairs};
 
 pub(crate) struct StagedView<'a> {
-    pub staged: RwLockReadGuard<'a, Writes>,
-    pub staging: &'a Staging,
+    staged: RwLockReadGuard<'a, Writes>,
+    staging: &'a Staging,
 }
 
-impl StagedView<'_> {
+impl<'a> StagedView<'a> {
+    pub fn of(staging: &'a Staging) -> Self {
+        Self { staged: staging.staged(), staging }
+    }
+
     /// Gives `look` the value of `key`, without copying it.
     pub fn with<T>(
         &self,
@@ -32,7 +36,7 @@ impl StagedView<'_> {
     ) -> Result<T, Error> {
         let (staging, mut first) = (self.staging, Some(self));
         staging.reading(|| {
-            let Self { staged, .. } = first.take().unwrap_or_else(|| staging.view());
+            let Self { staged, .. } = first.take().unwrap_or_else(|| Self::of(staging));
             staging.volume.read_unconfirmed(|view| {
                 let (mut gathered, mut places) = (start(), Vec::new());
                 for (at, key) in keys.iter().enumerate() {

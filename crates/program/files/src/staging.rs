@@ -3,11 +3,10 @@
 //! A call stages its changes in memory, and a commit gives the volume all that is staged as one transaction.
 //! So a block that is written often between two syncs is sealed once, and any number of waiters share a round.
 
-use crate::acks::{self, AfterAck, CommitUnderWay};
-use crate::staged_view::StagedView;
 use crate::waiting::{ChangeNumber, WaitReason, WaitingList};
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, RwLock};
+use std::pin::Pin;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, RwLock, RwLockReadGuard};
 use std::task::Waker;
 use std::time::Duration;
 use tallyguard_sdk::{Error, View, Volume};
@@ -18,6 +17,16 @@ const RETRY_PAUSE: Duration = Duration::from_millis(5);
 
 /// By key. None deletes it.
 pub(crate) type Writes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
+
+pub(crate) type AfterAck = Box<dyn FnOnce() + Send>;
+pub(crate) type VolumeCall = Pin<Box<dyn Future<Output = Result<(), Error>> + Send>>;
+
+/// A commit that the volume has taken.
+pub(crate) struct CommitUnderWay {
+    pub call: VolumeCall,
+    pub last: ChangeNumber,
+    pub bytes: usize,
+}
 
 /// When changes that nobody waits for are committed. No promise rests on it.
 #[derive(Debug, Clone, Copy)]
@@ -109,11 +118,16 @@ impl StagingState {
 }
 
 impl Staging {
-    pub fn start(volume: Volume, pace: CommitPace) -> std::io::Result<Arc<Self>> {
+    /// `follow_acks` gets a thread of its own.
+    pub fn start(
+        volume: Volume,
+        pace: CommitPace,
+        follow_acks: fn(&Self) -> Error,
+    ) -> std::io::Result<Arc<Self>> {
         let (staged, state, wanted, progress, ending) = Default::default();
         let staging = Arc::new(Self { volume, pace, staged, state, wanted, progress, ending });
         staging.spawn("files-commit", Self::commit_for_ever)?;
-        staging.spawn("files-ack", acks::follow)?;
+        staging.spawn("files-ack", follow_acks)?;
         Ok(staging)
     }
 
@@ -124,8 +138,8 @@ impl Staging {
         Ok(())
     }
 
-    pub fn view(&self) -> StagedView<'_> {
-        StagedView { staged: self.staged.read().expect(POISONED), staging: self }
+    pub fn staged(&self) -> RwLockReadGuard<'_, Writes> {
+        self.staged.read().expect(POISONED)
     }
 
     pub fn has_room(&self) -> bool {
