@@ -33,48 +33,70 @@ It also showed that the filter refused `unshare`, but not `clone`.
 
 ## The gate
 
-It is one rule, in [`holding.rs`](../crates/program/gate/src/holding.rs), and waits as `fsync` does. Each of these bugs was planted by hand.
+It is one rule, in [`holding.rs`](../crates/program/gate/src/holding.rs). [`waiting.rs`](../crates/program/files/src/waiting.rs) says what each kind of waiter needs.
 
-| Bug | Tests that failed |
+| Who waits | For the ack of | And for a later confirmation of the owner |
+|---|---|---|
+| A reply, a close or a reset | Every change whose call has returned | Yes |
+| A sync | The same | No |
+| A *held* write, whose call has not returned | Itself | No |
+
+At first all of them made one call, which waited for every write so far and confirmed the owner. The promise asks for less. A sync with nothing left to save now returns at once, even in a fenced instance.
+That instance can have no change acked and can say nothing, and a limiter's sync always has its attempt to save.
+
+| Planted bug | What catches it |
 |---|---|
-| The gate holds nothing | Four of the gate's own, and the paused Redis, which answered from its memory |
-| `fsync` returns at once | The sync under a frozen mesh |
-| A truncation leaves no mark, or an unlink leaves none | Both runs of the model test |
-
-Kills, full disks and power cuts did not notice the first bug, since Redis syncs before it answers. Only the clone did.
+| `SyncSkipsChanges`, `ReplySkipsChanges`, `HeldWriteSkipsItself` | A model of the waiting list, which tries every order of three changes, three waiters and a successor. Also the model test with a crash after each call. |
+| `ReplyJoinsAnEarlierCheck` | The first of those |
+| `EarlierCheckCounts`, `CheckTakesAnyOwner` | The simulator, and a test that replays replies |
+| The gate holds nothing (by hand) | Four of the gate's tests, and the paused Redis, which answered from its memory. Kills, full disks and power cuts did not, since Redis syncs before it answers. |
+| A truncation or an unlink leaves no mark (by hand) | The model test with crashes |
 
 ## Speed
 
-All runs had a quiet machine of 32 cores, `scripts/bench-mount`, and one real disk for the mesh and the volume. The host withheld under 0.9 s of processor time in each.
-These three are of f4cfe694. PostgreSQL had 64 clients, a scale of 5 and 64 MB of log. "Inside" runs `pgbench` beside it, which leaves the gate out.
+[The manual](../docs/understand/performance.md#unmodified-programs) has the present figures. A lone sync meets its target. **Redis misses its 50%, and PostgreSQL its 81%.**
 
-| A second | Plain | Mounted, inside | Through the gate | Target |
-|---|---|---|---|---|
-| Redis `SET`, 200 clients | 59,934, 59,648, 56,322 | | 26,745, 22,621, 21,722 | Half. **Missed**, at 38 to 45%. |
-| `pgbench -N` | 11,342, 10,217, 8,458 | 5,688, 5,389, 5,724 | 2,754, 2,750, 2,618 | 81%. **Missed**, at 24 to 31%, or 50 to 68% inside. |
-| `pgbench -S` straight afterwards | 80,535, 81,369, 74,834 | 68,848, 72,194, 66,351 | 25,402, 27,022, 28,324 | |
-| The same after a vacuum and a checkpoint | 86,047, 85,109, 80,498 | 76,417, 77,000, 75,342 | 36,930, 37,436, 37,002 | |
+### The roofline
 
-A lone write and its sync took 1,417, 1,430 and 1,461 µs, against 1,429, 1,454 and 1,541 for a put through `run kv`. That meets the target of 0.8 ms more,
-though the put's figure includes a shell and two pipes.
+The machine is a nested virtual one of 32 cores, on which waking an idle core takes about 100 µs. Timers in the file server gave these two waits.
 
-**PostgreSQL's target cannot be met through a gate.** It allows 64 clients about 7 ms a transaction. One has five statements, and under load each reply waits for
-a round that includes others' writes, at 1.4 ms or more. With the commit's own sync that is 8.4 ms before any work. Rollbaccine's 19% has no gate.
-
-**Redis is one thread that either works or waits for its sync.** Its clients are spread over its queue, its sync and the gate, so a sync serves only some of them.
-We guessed that the gate's many confirmations delayed its syncs. The commit "Try limits on the gate's rounds, and other counts of threads" limited them. The guess was wrong, so it was not kept.
-That build had no link-time optimization, and the plain disk gave 62,266 and 66,166.
-
-| Confirmations under way | Threads in the gate, and in the proxy | `SET` | `GET` |
+| | One client | Redis, 200 clients | PostgreSQL, 64 clients |
 |---|---|---|---|
-| **Any number** | **2** | 21,264, 23,201 | 41,899, 47,573 |
-| 4 | 2 | 20,683, 20,649 | 44,722, 42,408 |
-| 2 | 2 | 21,367, 20,891 | 43,440, 49,685 |
-| 1 | 2 | 19,885, 20,882 | 38,920, 44,923 |
-| 2 | 1 | 19,559, 19,957 | 20,556, 24,453 |
-| 2 | 4 | 21,017, 22,624 | 54,015, 49,784 |
+| W, from a commit to its ack | 1.4 to 1.6 ms | 2.0 | 2.2 to 2.4 |
+| C, a confirmation of the owner | 0.3 to 0.4 ms | 0.5 | 0.6 to 0.7 |
 
-With the gate, `fsync` could return at once and no client would know, which should help both programs most. It was not tried, since a limiter relies on that sync before it judges a guess.
+Sealing a commit takes 0.03 to 0.14 ms of W, and staging a write 0.02. So bytes and cryptography bound nothing here. The rest is two syncs and about ten wake-ups.
+The mesh does not poll under this load, since it sets the whole machine's running threads against its own eight cores. Given all 32, it brought W to 1.6 and C to 0.2 for Redis, which then made 27,700.
+
+**Redis** is one thread that works or waits. Its 200 clients fall into two groups, of which one is at the gate while the other is served: we counted 98 writes a sync. So 200 requests take twice W,
+twice about 0.3 ms for three FUSE requests, and 15 µs each, which gives 26,000 a second. It makes 24,000 to 26,000. Half of the plain rate would need a W of about 1.3 ms under load.
+
+**PostgreSQL's** transaction has five replies. Each waits 1.5 C, and the commit waits 1.5 W. That is 8.3 ms before any work or any hop, and the target allows 64 clients 7.6 to 9.5 ms in all.
+With 0.5 ms of hops for each statement, the bound is about 5,700 a second, and it makes 3,900 to 4,400. Rollbaccine's 19% has no gate. With `pgbench` inside the enclosure, PostgreSQL keeps 50 to 68%.
+
+With the gate, `fsync` could return at once and no client would know. That would take W out of Redis's loop. It was not built, since a limiter relies on that sync before it judges a guess.
+
+### Each change by itself
+
+Each figure is one run of 2 s on a quiet machine, with no link-time optimization, a scale of 5, and real syncs. Such runs differ by about a tenth. The plain disk gave 63,000 to 67,000 for `SET`, and 8,300 to 10,400 for `pgbench -N`.
+The commits "Try checks of the owner that pass writes, and held writes" and the two after it have the switches.
+
+| Change | Load | Without | With | Kept |
+|---|---|---|---|---|
+| A confirmation goes beside the SDK's channel, and a sync commits on its own thread. Before, each reply sent the advance again, and every voter synced it again. | `pgbench -N` | 2,620 to 2,750 (earlier runs) | 3,508 | Yes |
+| | `SET` | 21,700 to 26,700 (the same) | 20,588 | |
+| A log's write is held until its ack, so that replies need not wait for it | `pgbench -N` | 3,184, 3,960, and 3,508 on two threads | 4,010, 3,898, and 3,097 on two threads | Yes |
+| | The same, at a scale of 20 | 3,227 | 4,030 | |
+| Every first write after a sync is held | `SET` | 23,463 | 17,841 | No |
+| Four threads each in the gate and the proxy, for two | `SET` | 19,751 | 23,463 | Yes |
+| A connection stays on one thread | `pgbench -S` | 36,264 | 41,691 | Yes |
+| That thread stays awake for 150 µs | `GET` | 45,024 | 59,453 | Yes |
+| All threads stay awake for 3 ms | `SET`, `pgbench -N` | 24,003, 4,362 | 26,490, 4,391 | No: it takes seven cores |
+| Two confirmations at once | `pgbench -N`, `GET` | 3,898, 59,453 | 4,612, 32,310 | No |
+| Four at once | `GET` | 55,493 | 21,367 | No: the agent then paces its packets |
+
+Holding gains Redis nothing under load. Its append starts inside a page, so the kernel sends it as two requests, and the server cannot know that the first is not the whole call.
+`FOPEN_DIRECT_IO` would send one, but we did not trust older kernels to keep it coherent with the page cache. One connection for all of a proxy's clients was not built, since the gate's hops are not what bounds either target.
 
 ### Why the prototype's reads lost 40%
 
@@ -86,25 +108,29 @@ hint bits, and each eviction is a write that waits for the file server. One run 
 | Straight after `-N` | 51,842 | 5,755 |
 | After a vacuum and a checkpoint | 54,030 | 58,526 |
 
-So reads of clean pages lose nothing, since the kernel's cache serves them. The loss is larger than the prototype's. This volume had spilled to segments, which slow writes while they
-merge, but that cause was not measured apart. In the same run `-N` gave 8,807 plain, 3,663 inside and 3,122 through the gate.
+So reads of clean pages lose nothing, since the kernel's cache serves them. Each eviction is a round trip to the file server under the file's lock, and those come to about 10,000 a second at best.
+Through the gate, reads of clean pages lose about 40% for another reason: each waits 1.5 C, and 64 clients are too few to hide that.
 
 ## With copies
 
-`scripts/bench-mount TALLYGUARD failover` kills PostgreSQL's launch and its host's store under `pgbench`, and deletes that store's files. A standby on another host then takes over.
+`SCALE=340 scripts/bench-mount TALLYGUARD failover` loads 5 GB, kills PostgreSQL's launch and its host's store under `pgbench`, and deletes that store's files. A standby on another host takes over.
+Its first form needed 114 s to start at 1 GB, since no checkpoint followed the load, and could not load 5 GB in 450 s. We had guessed that the volume's pacing bounded the load. It did not.
 
-| Database | Machine | Load | Takeover | Ready | Commits answered, and found | `pg_amcheck` |
-|---|---|---|---|---|---|---|
-| 157 MB | Crowded, with a debug build and files in memory | 13 s | 1.2 s | 16 s | 7,197 and 7,201 | Passed |
-| 1,054 MB | The same | 90 s | 1.2 s | 114 s | 3,199 and 3,201 | Passed |
-| 5 GB | Quiet, with all three stores on one disk | Not done in 450 s | | | | |
+| Where the time went | Change | Without | With |
+|---|---|---|---|
+| The load makes three FUSE requests for each page, and the kernel woke four idle threads in turn | One thread takes all requests, stays awake for 150 µs, and passes its turn on before anything slow | 4,700 writes a second | 9,900 |
+| A read fetched its blocks one at a time, each from a store | One `get_many` | 10.9 s to recover | 5.2 s |
+| The kernel read ahead 128 KiB, which is half of a segment's span | The platform lets the file server set 4 MiB | 6.6 s | 4.6 s |
+| PostgreSQL prefetched a page for each commit, though its log had the whole page | `recovery_prefetch=off` in the recipe | 4.6 s | 3.4 s |
+| Removing a file was [quadratic](bugs/Z260-removing-a-mounted-file-took-quadratic-time.md) | Deletions that read nothing | Not timed | |
 
-Each is one run. At 1 GB the file server's memory peaked at 424 MiB. The load slowed to a quarter after about 500 MB, with no thread near a full core, so the volume's pacing probably bounds it.
-The script now halves the load's writes with `wal_level=minimal`, and makes a checkpoint after it. Without one, the recovery replayed much of the load.
+Each is one run, with 115 to 150 MB of log. The first two rows had a quiet machine and 1 GB, and the second includes the first's gain. The next two had a crowded machine, real-time priority, files in memory and 450 MB.
 
-The first recovery took 15 s, probably because PostgreSQL syncs each of its thousand files in turn. The manual's recipe now skips that.
+Of the 3 s that are left at 5 GB, about two are the checkpoint that ends the recovery. It writes 17,000 pages, one round trip each, and a commit holds the staged changes' lock for a third of that time.
+Only the kernel's writeback cache would remove those round trips, and it would let a reply overtake a write that had returned. Sealing outside the lock is untried.
+Larger blocks were not tried: keys are not what costs, and each write of 8 KiB would then have to read first.
 
-## A wrong compiler
+## A compiler bug that we could not show
 
-The model test first failed on a directory's parent, and the file system was right. Rust 1.95.0, at any optimization, miscompiles a function that takes a pair by value and calls itself with the pair's second
-field as the first. The callee sees the old first field. The test no longer passes a pair.
+The model test once failed on a directory's parent, and passed after it had stopped passing a pair by value to a recursive function. We blamed Rust 1.95.0.
+Seven small programs of that shape, with tuples and arrays, give the right result at each level of optimization that we tried, and the failing code was not kept. So there is no evidence of a bug in the compiler.
