@@ -69,7 +69,7 @@ Sealing a commit takes 0.03 to 0.14 ms of W, and staging a write 0.02. So bytes 
 The mesh does not poll under this load, since it sets the whole machine's running threads against its own eight cores. Given all 32, it brought W to 1.6 and C to 0.2 for Redis, which then made 27,700.
 
 **Redis** is one thread that works or waits. Its 200 clients fall into two groups, of which one is at the gate while the other is served: we counted 98 writes a sync. So 200 requests take twice W,
-twice about 0.3 ms for three FUSE requests, and 15 µs each, which gives 26,000 a second. It makes 24,000 to 26,000. Half of the plain rate would need a W of about 1.3 ms under load.
+twice an estimated 0.3 ms for three FUSE requests, and 15 µs each as on the plain disk, which gives 26,000 a second. It makes 24,000 to 26,000. Half of the plain rate would need a W of about 1.3 ms under load.
 
 **PostgreSQL's** transaction has five replies. Each waits 1.5 C, and the commit waits 1.5 W. That is 8.3 ms before any work or any hop, and the target allows 64 clients 7.6 to 9.5 ms in all.
 With 0.5 ms of hops for each statement, the bound is about 5,700 a second, and it makes 3,900 to 4,400. Rollbaccine's 19% has no gate. With `pgbench` inside the enclosure, PostgreSQL keeps 50 to 68%.
@@ -96,7 +96,7 @@ The commits "Try checks of the owner that pass writes, and held writes" and the 
 | Four at once | `GET` | 55,493 | 21,367 | No: the agent then paces its packets |
 
 Holding gains Redis nothing under load. Its append starts inside a page, so the kernel sends it as two requests, and the server cannot know that the first is not the whole call.
-`FOPEN_DIRECT_IO` would send one, but we did not trust older kernels to keep it coherent with the page cache. One connection for all of a proxy's clients was not built, since the gate's hops are not what bounds either target.
+`FOPEN_DIRECT_IO` would send one, but we did not trust older kernels to keep it coherent with the page cache. One connection for all of a proxy's clients was not built, since by the roofline it could close neither gap.
 
 ### Why the prototype's reads lost 40%
 
@@ -133,4 +133,4 @@ Larger blocks were not tried: keys are not what costs, and each write of 8 KiB w
 ## A compiler bug that we could not show
 
 The model test once failed on a directory's parent, and passed after it had stopped passing a pair by value to a recursive function. We blamed Rust 1.95.0.
-Seven small programs of that shape, with tuples and arrays, give the right result at each level of optimization that we tried, and the failing code was not kept. So there is no evidence of a bug in the compiler.
+Seven small functions of that shape, with tuples and arrays, give the right result at each level of optimization that we tried, and the failing code was not kept. So there is no evidence of a bug in the compiler.
