@@ -13,6 +13,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | Volumes | [The order of a write](write-order.md) | Why sync before the advance, and how does a boot find the head? |
 | | [Checkpoints](checkpoints.md) | Why may a boot believe one, and how does a full volume boot quickly? |
 | | [Spills and merges](spills-and-merges.md) | When is a segment written, listed and removed, and how does a full volume still delete? |
+| | [The room of large volumes](room-of-large-volumes.md) | How do the files stay within twice the data, and memory within 512 MiB? |
 | | [Volume format 4](volume-format-4.md) | How does a party with no key check a volume, and know what it may delete? |
 | | [Segments](segments.md) | How is a volume that is larger than memory read, with every byte checked and no ack held up? |
 | | [Failed syncs](failed-syncs.md) | What may a boot rest on, when Linux reports an error only once? |

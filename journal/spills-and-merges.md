@@ -15,7 +15,7 @@ place on the disk. This entry is about when those files are written, listed, che
 | The first spill | 256 MiB; **128 MiB** | A checkpoint's snapshot can double a table, and a backlog adds 64 MiB twice. At 256 MiB that passes 512. |
 | A standby's table after a spill | Freeze it as the owner did; **load afresh** | A boot then never has a frozen table. Just after a spill the log is at its shortest. |
 | Hashing at a boot | Batches that the core picks; **one operation, which the disk may leave unfinished** | The directory remembers each file's inode and change time. So a standby's next look reads only new or changed files, and the core keeps no such state. |
-| Slowing writes | Sleep by the number of runs, as the prototype did; **bytes merged earn bytes logged** | The core has no clock. Each write waits for about a piece, at the disk's own pace. |
+| Slowing writes | Sleep by the number of runs, as the prototype did; **bytes merged earn bytes logged** | It needs no clock, but for a limit on the wait. Each write waits for about a piece, at the disk's own pace. |
 | A full disk | End the instance with `io`, as a small volume does; **refuse the write, and go on** | A large volume takes long to boot, and its merges are what frees room. |
 
 ## A full disk
@@ -76,4 +76,4 @@ A profile of the load and the updates put the caller's thread at three times the
 Leaving the zeros out for appends of 64 KiB and more would save one of those, but its cost in syncs has not been measured.
 
 With copies, random rewrites through the mount ran at about 45 MB/s, with no thread near a full core. The likely bound is the one merge lane, which waits for each span of 256 KiB that it reads from a store.
-Reading ahead there, or a second lane, has not been tried.
+Merges now [read ahead](fast-reads.md), and [the room that they take](room-of-large-volumes.md) has been cut since this run.
