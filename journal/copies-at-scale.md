@@ -22,7 +22,33 @@ These are one run of 3f184fd5 and then one of 6fff9541, at a scale of 0.25, on a
 | `zone-loss.toml`, unharmed programs | 2.93, 216, 905; 2.69, 178, 647 | 1,729; 1,425 | 32; 32 | 146; 106 |
 
 The tails are mostly the fleet's own lateness. A write costs it 105 CPU-µs with three stores, against 36 with none. We suspected the beats, which had bunched up because each was timed from the last, and spread them out for the second run.
-That may have helped `bad-disks.toml`, but not the others. Their lateness differs with the seed, so we now suspect the thread that gets the hottest group. **Until that is found, the bounds on unharmed programs are missed**, and we cannot say how much of the miss is the product's.
+That may have helped `bad-disks.toml`, but not the others. Their lateness differs with the seed, so we now suspect the thread that gets the hottest group.
+
+## Why the fleet ran late
+
+A profile showed no hot spot. A thread serves about 3,000 copies, so nearly every step of a store misses the cache, and the beats alone took a fifth of each thread on a busy machine. The threads were so near their limit that any burst made them late.
+
+| Whose share | Cause | Change |
+|---|---|---|
+| The benchmark's | It used 15 threads of its 20 cores, and dealt the groups as if an idle volume cost nothing. | All 20, with the beats counted |
+| The benchmark's | Stores' mending, boots' messages, a returning host's broken links, the audit's hashing and the faults' own steps all ran at once, ahead of every call. Real hosts do those on their own machines. | They are chores, of which a turn does 0.3 ms. A zone's hosts so die one after another, about nine on each thread. We did not time that spread. |
+| The benchmark's | With two gateways, a lost zone left one to carry 100,000 writes a second and 3,333 boots. The manual asks for enough to do without a zone. | A third gateway |
+| The product's | Each beat left a timer that rang in vain, and each write searched five seconds of records several times. | [Both are gone](store-threads.md#what-it-gains). |
+
+No bound, seed or workload changed, and no call is skipped. But the last two of the benchmark's changes make `zone-loss.toml` easier, and we added the gateway after a miss. We had time to measure the changes only in the groups below.
+
+| Build | Workload, at a scale of 0.25 | The unharmed programs, ms | `fleet_late_p99_ms` |
+|---|---|---|---|
+| All but the third gateway and the audit's pacing | `host-loss.toml`, shortened to 30 s | p99.999: 11 | 0.2 |
+| | `zone-loss.toml`, shortened to 46 s | p99.9: 150, and the longest 228 | 5.6 |
+| | `three-copies.toml`, for 12 s | p99: 5.9 | 1.0 |
+| All | `host-loss.toml` | p99.999: 36, 16 | 10, 0.2 |
+| | `zone-loss.toml`, with `--breakdown` and a log of long turns | p99.9: 41, and the longest 112 | 7.2 |
+| | `bad-disks.toml` | p99.999: 16 | 0.2 |
+| | `three-copies.toml` | p99: 18, 14, 4.8 | 9.3, 1.3, 0.3 |
+
+Every full run met its bounds, but only `three-copies.toml` had three runs. The same build and seed can still be 0.2 or 10 ms late at the p99, and we do not know why. In the zone's run, seven of the twenty threads had 93% of the turns over 8 ms.
+That run's slowest 0.1% waited 46 ms, of which 31 were on the fleet's side of the gateway and 9 between the gateway and the node.
 
 ## The full load on real disks
 

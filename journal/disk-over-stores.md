@@ -47,7 +47,7 @@ All stores and nodes share one real disk, and no time passes between zones.
 Copies add 0.11 to 0.22 ms to a lone write. With the files in memory they add 0.16 to 0.19 ms, and 256 callers get 199,000 to 211,000 writes a second against 211,000 to 238,000. So most of their loss on the
 disk is three stores sharing it. The program sleeps 0.03 times a write, against 4.1 with one copy. Its CPU is about its wait in both, since a lone caller polls.
 
-The stores are far from their roofline. A lone write costs each about 220 CPU-µs and 7 wake-ups, or 147 and 5 with the files in memory, where 2 wake-ups would do. We did not tune that.
+The stores are far from their roofline. A lone write costs each about 220 CPU-µs and 7 wake-ups, or 147 and 5 with the files in memory, where 2 wake-ups would do. [That has since been tuned](store-threads.md).
 
 The rest of this page is of a dev build, with the files in memory, on 32 cores that had a load of 240 to 270 from other work. There nothing polls, and a write cost the program 149 to 214 CPU-µs against 115.
 

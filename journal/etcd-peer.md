@@ -33,3 +33,19 @@ We expected the garbage collector's setting to matter more than it did. Noise ma
 builds running beside it, the same search found only 2,000 plain and 18,600 packed writes a second
 under 10 ms. So the search does not stop at the first bad rate, and only a quiet machine's result
 should be quoted.
+
+## One volume with many callers
+
+The target for a volume with three copies is twice the writes a second of etcd, and of PostgreSQL with a quorum of synchronous standbys. `scripts/bench-rivals.py` runs all three on one disk, and
+[the manual](../docs/understand/performance.md#one-volume-with-three-copies) has the figures. **The target is met with 256 callers, at 2.6 to 3.2 times, and with 1,024, at over 5.** With 64 it is not: the volume does
+1.5 times etcd's writes and 0.9 times PostgreSQL's. The machine's host withheld up to 340, 93 and 14 s of CPU in the three rounds, each of which also ran other workloads.
+
+| In the rivals' favour | |
+|---|---|
+| Their builds | Debian 13's etcd and conda-forge's PostgreSQL are newer than Debian 12's. |
+| The keys | With 64 keys, PostgreSQL's callers would wait for each other's rows, and the volume would seal each key only once in a record. So there are 100,000. |
+| The work | etcd gets plain puts, sent straight to its leader, with `GOGC=400`. The volume reads each value, changes it and writes it. |
+| PostgreSQL | It has prepared statements, a local socket, room in each page, no checksums and no checkpoint during the run. |
+| The links | Neither rival encrypts anything. The volume also syncs at five voters, on the same disk. |
+
+In the volume's favour, its callers are in its own process.

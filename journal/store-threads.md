@@ -10,7 +10,7 @@ A lone write cost each store [220 CPU-µs and 7 wake-ups](disk-over-stores.md#th
 |---|---|---|---|
 | Syncs | 1 | 1 | 1 |
 | Packets in and out | 1 and 1 | 1 and 1 | 1 and 1 |
-| Wake-ups for the packet and between threads | 1 | 4 | 1 |
+| Wake-ups for the packet and between threads | 1 | About 4 | 1 |
 | Wake-ups for the disk | 2: the data, and the flush | 3 | 3 |
 
 A small C program appended 330 bytes to a file of zeros 500 times, in each of these ways. The machine was busy, so these are the quicker of two rounds. Its ext4 had no journal.
@@ -40,6 +40,9 @@ Eight threads wait in the kernel, which wakes one of them. That one runs the she
 The eighth thread never uses the disk, so a stalled disk still delays no beat. A beat costs two more system calls than it did.
 
 ## What it gains
+
+One run of `scripts/bench-copies.py` on a machine of 32 cores gave **160 CPU-µs and 4.1 wake-ups** for a lone write in each store. An earlier build had 213 to 234 and 7 on another such machine.
+With 256 callers it is 2.6 µs a write, against 3.6. So the wake-ups are at the roofline but for the inode's, and the CPU is 1.6 times that of the bare append.
 
 Six stores served one group of `three-copies.toml` on a virtual machine of four cores with its own disk, for 8 s. The builds 03412ce1 and 76aff2ec ran in turn. These are the cores that the stores used, beats included.
 
