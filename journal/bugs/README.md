@@ -142,6 +142,7 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z183](Z183-signing-copies-too-early-strands-a-volume-of-0.6.md) | A volume of 0.6 that is signed with copies can be neither seeded nor upgraded. | fixed | `a_volume_gets_a_manifest_with_one_copy_until_its_head_names_a_group` |
 | [Z270](Z270-a-group-of-four-outlived-no-zone.md) | In a group of four hosts, no standby took over when the larger zone was lost. | fixed | `a_standby_acks_within_two_seconds_of_a_zones_death_in_a_group_of_any_size` |
 | [Z272](Z272-a-revoked-owner-keeps-its-standbys-out.md) | An idle owner on a revoked host keeps its standbys out. | fixed, by the drain | `draining_a_revoked_host_deposes_the_idle_owner_that_still_runs_there` |
+| [Z273](Z273-a-large-sql-load-is-slow-on-slow-syncs.md) | A large SQL load with random keys is slow on a disk with slow syncs. | open | |
 | [Z274](Z274-an-owner-that-carried-on-could-not-move-back.md) | An owner that had carried on after a recovery never followed its volume back to that cell. | fixed | `an_owner_that_has_carried_on_follows_its_volume_away_and_back` |
 | [Z271](Z271-a-store-that-the-cell-refuses-was-counted.md) | The tools counted a revoked or retired store as a copy. | fixed | `a_revoked_host_gets_no_new_volume_and_loses_its_place` |
 | [Z310](Z310-a-slow-start-lost-the-agents-greeting.md) | A program that started slowly never followed its volume out of a drained cell. | fixed | `the_agents_greeting_cannot_come_before_the_volume_listens` |
