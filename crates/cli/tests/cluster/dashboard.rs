@@ -315,7 +315,7 @@ fn the_alerts_show_what_only_relays_see_and_a_node_short_of_memory() {
     let job = r#"job="tallyguard-relay""#;
     add("up", "down", job, "0x20");
     add("up", "never-linked", job, "1x20");
-    for relay in ["sound", "overloaded", "hiccup", "astray", "full", "deceived"] {
+    for relay in ["sound", "overloaded", "hiccup", "astray", "full", "deceived", "stalled"] {
         let rises = |only_at| if relay == only_at { "0+60000x20" } else { "0x20" };
         let shed = if relay == "hiccup" { "0x15 9000x4" } else { rises("overloaded") };
         add("up", relay, job, "1x20");
@@ -323,6 +323,8 @@ fn the_alerts_show_what_only_relays_see_and_a_node_short_of_memory() {
         add("tallyguard_relay_shed_total", relay, job, shed);
         add("tallyguard_relay_clients_refused_total", relay, job, rises("full"));
         add("tallyguard_relay_complaints_total", relay, job, rises("deceived"));
+        let stalls = if relay == "hiccup" { "0x15 2x4" } else { rises("stalled") };
+        add("tallyguard_relay_disk_stall_seconds_total", relay, job, stalls);
         for (cell, serves) in [("a", true), ("b", relay != "astray"), ("gone", false)] {
             let (labels, values) =
                 (format!(r#"{job},cell="{cell}""#), format!("{}x20", u8::from(serves)));
@@ -341,6 +343,7 @@ fn the_alerts_show_what_only_relays_see_and_a_node_short_of_memory() {
         ("RelayDown", r#"instance="down""#),
         ("RelayFull", r#"instance="full""#),
         ("ForgedAnswers", r#"instance="deceived""#),
+        ("HostDiskStalls", r#"instance="stalled""#),
         ("MemoryNearlyFull", r#"instance="cramped""#),
     ];
     let sample = |(alert, labels)| json!({"labels": format!(r#"{{alertname="Tallyguard{alert}",{labels}}}"#), "value": 1});

@@ -92,6 +92,18 @@ fn no_write_fails_while_every_host_is_rebooted_and_a_disk_is_replaced() {
 }
 
 #[test]
+fn the_units_serve_again_after_a_recovery_while_one_zone_is_down() {
+    let mut operator = set_up_with_stores();
+    // After a recovery, a standby leaves the volume to its last owner for one timeout.
+    operator.shell("TALLYGUARD_TIMEOUT=3 deploy ledger");
+    operator.shell("for host in host-2{1,4}; do ssh $host systemctl stop tallyguard-standby@ledger tallyguard-store; done");
+    for heading in ["Halt a cell that still serves", "Read the logs", "Sign and apply the plan"] {
+        operator.turn_to("recovery.md", heading).rest();
+    }
+    assert_a_unit_serves_the_ledger(&mut operator);
+}
+
+#[test]
 fn a_spare_stands_in_for_a_busy_volume_and_carries_its_writes() {
     let mut operator = set_up_with_stores();
     let load = Load::start([busy_on(&operator, "host-23")]);

@@ -1,6 +1,6 @@
 //! Who may be given copies, and where they may run.
 
-use super::{await_copies, kv_on, on_host, with_hosts};
+use super::{await_copies, destroy_host, kv_on, on_host, with_hosts};
 use crate::support::{BINARY, Mesh, Outcome, Program, eventually, run};
 use serde_json::Value;
 
@@ -169,4 +169,27 @@ fn a_host_that_is_listed_before_it_is_enrolled_stops_no_other() {
     assert_eq!(kv_on(&mesh, "ledger", 1).get("key").unwrap(), "value");
     assert_eq!(mesh.status()["stores"][3]["state"], "down");
     run(&mut mesh.command(&["stores", "plan"])).fails(2, "machine enrol");
+}
+
+#[test]
+fn an_idle_volume_of_an_older_key_than_the_stores_is_mended_and_then_runs_under_the_new_key() {
+    let mesh = with_hosts(3);
+    kv_on(&mesh, "ledger", 0).put("key", "value");
+    await_copies(&mesh, "ledger", 3);
+    json_of(&mesh, "signer new new.key --serial 5");
+    mesh.local.keys().sign_file(&mesh.scratch("new.key.delegation")).unwrap();
+    json_of(
+        &mesh,
+        &format!("manifest store --signing-key new.key --image {BINARY} --security-version 1"),
+    );
+    destroy_host(&mesh, 0);
+    mesh.local.hosts().iter().for_each(|host| host.start().unwrap());
+    await_copies(&mesh, "ledger", 3);
+
+    sign(&mesh, "--signing-key new.key --volume ledger").ok();
+    mesh.local.hosts()[1].kill();
+    let flags = ["--manifest", "manifests/ledger.manifest", "--machine", "host-0", "--timeout=60"];
+    let mut kv = Program::start(mesh.command(&["run", "kv"]).args(flags)).booted();
+    assert_eq!(kv.get("key").unwrap(), "value");
+    kv.put("key", "later");
 }
