@@ -40,7 +40,7 @@ A model of the rows had to match after each. In C and Python, other threads also
 | Kills, pauses, takeovers, a wiped store, and two stalled zones | held |
 | Recoveries that lose nothing | held. A large volume's owner carried on in about three of five, and otherwise ended as the manual says. |
 | A tight space, and small disks of tmpfs, ext4, XFS and Btrfs | held |
-| A Btrfs quota | held, but two statements waited over a minute, and the warning of a nearly full disk came 440 times in 200 s |
+| A Btrfs quota | held. At first two statements waited over a minute, and the warning of a nearly full disk came 440 times in 200 s. Once the reserve went by the quota, none waited so long, and it came 11 times. |
 | Another program that fills the disk | Z292 |
 | Quotas of ext4 or XFS, power cuts, and a mount on a full disk | not tried |
 
@@ -63,10 +63,10 @@ The SDK's tests of takeovers, formats and real files were compared line by line,
 | Change | Its tests | Its rule |
 |---|---|---|
 | The fixes of Z180 and Z190, and a store's appends over proved bytes | Stricter | Sound |
-| The fix of Z200 | Its new excuse set no bound on the age of a boot's last check. It now does. | Sound. No look claims without its own check. |
+| The fix of Z200 | Its new excuse set no bound on the age of a boot's last check. It now does. It also judges a fence by the head that it stopped, and the sweep takes more seeds until it has reached each state. | Sound. No look claims without its own check. |
 | Logs that repeat a short one | New | Z293 |
 | Owners that carry on after a recovery | As strict for the new outcome | Sound, but for the links above |
 | A volume's group, and two whole zones after a recovery | As strict. A script now reaches the one state that the sweep no longer demands. | Sound |
-| Reads with no lock, cached answers, and reading ahead | As strict. Two cases got a longer timeout, which they do not test. | Sound |
-| The gate's checks of the owner, and held writes | See the runs above | Sound. A sync with nothing to save no longer confirms the owner, but every reply does. |
+| Reads with no lock, cached answers, and reading ahead | Two cases got a longer timeout, which they do not test. One no longer shows that a request leaves as soon as a caller waits. | Sound |
+| The gate's checks of the owner, and held writes | As strict, but for the sync that follows | Sound. A sync with nothing to save no longer confirms the owner, but every reply does. |
 | The end of running beside releases 0.4 and 0.5 | They play 0.6. One case of an order sent to a leader of 0.4 is gone. | Not read |
