@@ -10,15 +10,15 @@ A model that wrote none of the code loaded a mounted service and large SQL volum
 | [Z292](../bugs/Z292-a-spill-can-fail-when-another-fills-the-disk.md) | A spill ended its instance when another program filled the disk. | Load |
 | [Z293](../bugs/Z293-a-repeated-log-proved-no-ack.md) | A recovery that lost deletions on a full disk went unnoticed. | Reading |
 
-After a recovery, stores also refused an owner's next segment once, because it had told only its main links of its new claim.
+After a recovery, stores also refused an owner's next segment once, because it had told only its main links of its new claim. That is fixed.
 
 ## The mount
 
-SQLite's shell, git and PostgreSQL ran as the manual describes. PostgreSQL had three copies and standbys, and kept each of 8,400 commits through kills, two lost disks, a pause, an outage and a recovery. It then passed `pg_amcheck`.
+SQLite's shell, git and PostgreSQL ran as the manual describes. PostgreSQL had three copies and standbys, and kept each of 8,400 commits through kills, two lost disks, a pause, an outage and a recovery. It then passed `pg_amcheck`. So it did again with 12,000 commits, after the last change to the gate.
 
 A service in C kept counters by plain writes, appends, `O_DIRECT`, `mmap` with `msync`, renames, truncations, directories, unlinked files and a ring of 144 MiB. Most of those never synced.
 Its clients sent one request at a time, pipelined them, or closed their side first. The judge demands that each counter rises with each reply, by no more than the requests in doubt, and that no launch answers a request
-which follows its successor's reply. Twelve runs gave 1.1 million replies from 174 launches. Four of them came after the gate began to hold writes.
+which follows its successor's reply. Fifteen runs gave 1.5 million replies from 215 launches. Six of them came after the gate began to hold writes.
 
 | Fault | Until every client was served again, on a crowded machine |
 |---|---|
@@ -28,7 +28,7 @@ which follows its successor's reply. Twelve runs gave 1.1 million replies from 1
 | A store or the leader freezes, or a node is killed | Under 1 s |
 | A recovery | Up to 4.5 s after its last command |
 
-The table is from the first five runs after that fix. In the later ones, the longest wait after any fault was 3.6 s. Reading found no way for a reply to pass a write that had returned. The guards on privacy were read, and not played again.
+The table is from the first five runs after that fix. In the later ones, the longest wait after any fault was 4 s. Reading found no way for a reply to pass a write that had returned. The guards on privacy were read, and not played again.
 
 ## Large SQL
 
