@@ -123,7 +123,7 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z164](Z164-roots-chown-could-follow-an-enclosures-link.md) | Root's `chown` could follow a link that an enclosure had made. | fixed | |
 | [Z165](Z165-clone-gave-a-mounted-program-a-user-namespace.md) | `clone` could give a mounted program a user namespace. | fixed | `the_program_has_only_its_pack_and_nothing_of_its_hosts` |
 | [Z167](Z167-large-sql-on-a-full-disk.md) | On a full disk, a large `DELETE` is never taken, and a sort stays in memory. | fixed | `a_deletion_that_a_full_disk_cannot_hold_is_told_so_and_smaller_ones_work`, `a_sort_that_outgrows_its_memory_goes_to_the_volume_or_is_refused_for_want_of_room` |
-| [Z166](Z166-a-full-mount-cannot-remove-files.md) | A mounted volume on a full disk could not remove files. | fixed | `a_large_volume_whose_disk_others_have_filled_removes_a_file_and_writes_again` |
+| [Z166](Z166-a-full-mount-cannot-remove-files.md) | A mounted volume on a full disk could not remove files. | fixed | `a_volume_with_no_room_takes_a_removal_and_a_record` |
 | [Z260](Z260-removing-a-mounted-file-took-quadratic-time.md) | Removing a large mounted file took quadratic time. | fixed | `removing_a_file_reads_few_of_its_blocks` |
 | [Z14](Z14-node-could-not-load-a-measured-script.md) | `run node --file s.js` could not load the script. | fixed | `node_loads_a_measured_script` |
 | [Z16](Z16-no-time-over-ipv4-with-bindv6only.md) | Lockouts did not end if `net.ipv6.bindv6only` was 1. | fixed | `a_server_is_reached_over_ipv4_though_the_hosts_sockets_are_for_ipv6_only` |

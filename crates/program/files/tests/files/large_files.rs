@@ -11,12 +11,16 @@ use tallyguard_sdk::{Completion, Disk, DiskOp, FileName, Options, SpillLimits, b
 
 const LENGTH: usize = 4 << 20;
 
-/// It counts the bytes that one thread reads, and so not those of merges.
-struct CountingDisk(MemoryDisk, std::thread::ThreadId, Arc<AtomicUsize>);
+/// It counts the bytes that one thread reads, and so not those of merges. The last is the room that it claims.
+struct CountingDisk(MemoryDisk, std::thread::ThreadId, Arc<AtomicUsize>, u64);
 
 impl Disk for CountingDisk {
     fn submit(&self, op: DiskOp, done: Completion) {
         self.0.submit(op, done);
+    }
+
+    fn room(&self) -> u64 {
+        self.3
     }
 
     fn read_block(&self, file: FileName, at: u32, length: u32, hash: Hash) -> io::Result<Vec<u8>> {
@@ -27,15 +31,19 @@ impl Disk for CountingDisk {
     }
 }
 
-/// With its contents, in which some blocks are zeros or end in them, and the count of bytes read.
-fn spilled_file() -> (FileSystem, InodeNumber, Vec<u8>, Arc<AtomicUsize>) {
-    let (Site { mesh, disk }, count) = (Site::new(), Arc::default());
-    let disk = CountingDisk(disk, std::thread::current().id(), Arc::clone(&count));
+fn boot(Site { mesh, disk }: &Site, room: u64) -> (FileSystem, Arc<AtomicUsize>) {
+    let count = Arc::default();
+    let disk = CountingDisk(disk.clone(), std::thread::current().id(), Arc::clone(&count), room);
     let spills = SpillLimits::scaled_to(256 << 10);
     let options = Options { spills, cache_bytes: 0, ..Options::default() };
     let volume = blocking::Volume::open(mesh.launch("files"), disk, mesh.link(), options).unwrap();
     let pace = CommitPace { bytes: 64 << 10, blocks_in_a_step: 32, ..CommitPace::default() };
-    let files = FileSystem::open(volume.pipelined().clone(), pace).unwrap();
+    (FileSystem::open(volume.pipelined().clone(), pace).unwrap(), count)
+}
+
+/// With its contents, in which some blocks are zeros or end in them, and the count of bytes read.
+fn spilled_file(site: &Site) -> (FileSystem, InodeNumber, Vec<u8>, Arc<AtomicUsize>) {
+    let (files, count) = boot(site, u64::MAX);
     let byte = |at: usize| if at % 50_000 < 9000 { 0 } else { (at % 251) as u8 };
     let (file, contents) = (create(&files, "file"), Vec::from_iter((0..LENGTH).map(byte)));
     for (index, piece) in (0..).zip(contents.chunks(64 << 10)) {
@@ -47,7 +55,7 @@ fn spilled_file() -> (FileSystem, InodeNumber, Vec<u8>, Arc<AtomicUsize>) {
 
 #[test]
 fn a_read_joins_segments_the_table_and_what_is_staged() {
-    let (files, file, mut contents, count) = spilled_file();
+    let (files, file, mut contents, count) = spilled_file(&Site::new());
     for (at, is_committed) in [(100_000, true), (110_000, false)] {
         files.write(file, at as u64, &[7; 5000]).unwrap();
         contents[at..at + 5000].fill(7);
@@ -62,8 +70,22 @@ fn a_read_joins_segments_the_table_and_what_is_staged() {
 
 #[test]
 fn removing_a_file_reads_few_of_its_blocks() {
-    let (files, file, _, count) = spilled_file();
+    let (files, file, _, count) = spilled_file(&Site::new());
     count.store(0, Ordering::Relaxed);
     files.remove_file((ROOT, b"file")).and_then(|()| files.purge(file)).unwrap();
     assert!(count.load(Ordering::Relaxed) < LENGTH / 2, "{count:?}");
+}
+
+#[test]
+fn a_volume_with_no_room_takes_a_removal_and_a_record() {
+    let site = Site::new();
+    let (files, ..) = spilled_file(&site);
+    create(&files, "empty");
+    files.acks().wait().unwrap();
+
+    let full = site.crashed();
+    let (files, _) = boot(&full, 0);
+    files.remove_file((ROOT, b"empty")).unwrap();
+    files.set_record("output", b"removed".into()).unwrap();
+    files.acks().wait().unwrap();
 }
