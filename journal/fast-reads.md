@@ -50,10 +50,19 @@ A miss took about 500 µs, and many callers together got only 13,000 reads a sec
 caller to the pool, the store's shell, its reader, its shell again, the link's thread, the pool and the caller. Requests that leave together share most of those wake-ups, in the store too.
 
 On a busy machine, with real-time priority and a cache of 8 MiB, reading together took eight threads from 18,000 and 20,000 reads a second to 48,000 and 50,000. With a store frozen they got 47,000.
+On a quiet machine, with the usual cache, they went from 13,000 to 51,000.
 Callers that block, as all of SQL's do, still read one block at a time.
 
 A scan in pages of 1,000 keys never reached a span, since each page began a new walk, which read the rest of its first group block by block. A walk now changes to spans after eight blocks, reads
 up to 1.5 MiB of them together, and leaves the last ones in the cache for the next page. A whole scan gained nothing from that on one machine, at 2.5 million keys a second before and after.
+
+## At 10 GB
+
+**The target is missed.** Key-value reads ran at 356,000 and 389,000 a second, and sealed SQL's at 229,000, beside plain SQLite's 984,000. That is 0.36 to 0.40 of its rate, and 0.23. Random updates ran at 449,000 and 520,000 beside its 34,000.
+The four engines shared one disk, and had 190 s each. That was too short for redb both times, on the two cores that it was given, and for both SQL engines the first time.
+
+SQLite lost nothing from 1 GB to 10 GB, since its inner pages are small and it checks nothing. We lost two fifths. No profile was taken at this size, but the indexes no longer fit the cache, so most misses
+should now hash two blocks. Try data blocks of 8 KiB next, which would halve the indexes and leave SQL's pages as they are, or indexes that outlast data in the cache by more.
 
 ## What is left
 

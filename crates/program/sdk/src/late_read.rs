@@ -53,6 +53,7 @@ impl<T: Clone + Send + 'static> ReadProgress<T> {
 
 impl<T: Send + 'static> LateRead<T> {
     /// For the call that has `ticket`, with the function that takes what was read.
+    #[allow(clippy::type_complexity, reason = "an `impl` type can have no alias")]
     pub fn new(
         ticket: Ticket,
     ) -> (Self, impl FnOnce(&Arc<Driver>, Result<T, Error>) -> LookupEnd + Send) {
