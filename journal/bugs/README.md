@@ -91,6 +91,7 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z191](Z191-a-slow-voter-gets-no-permit-to-stop.md) | A slow voter gets no permit to stop. | open | |
 | [Z192](Z192-the-benchmark-passes-without-mending.md) | The benchmark can pass though copies do not mend, or standbys depose live owners. | fixed | `a_copy_that_is_never_mended_fails_the_run_with_no_bound` |
 | [Z240](Z240-hostile-links-used-up-stores-and-programs.md) | A hostile host's links could use up a store's descriptors, memory and time, and a program's. | fixed | `a_host_cannot_keep_the_links_of_its_dead_stores_open`, `a_boot_that_fetches_any_length_on_one_stores_word_is_caught` |
+| [Z242](Z242-a-callers-messages-keep-a-store-busy.md) | A caller's messages can keep a store's disk busy without end. | open | |
 | [Z241](Z241-a-subverted-owner-can-bloat-a-stores-index.md) | An owner whose enclave has been broken into can fill its stores' memory. | documented limit | |
 | [Z200](Z200-a-refused-boot-fences-a-large-volumes-owner.md) | A refused boot fences a large volume's owner. | fixed | `a_boot_that_has_found_a_segment_gone_fences_nobody_unless_a_merge_has_replaced_it` |
 | [Z210](Z210-a-failing-instance-removed-segments-that-it-read.md) | A failing instance removed segments that its reads used. | fixed | `no_crash_or_waking_predecessor_loses_a_write_or_shows_a_wrong_value` |
