@@ -38,6 +38,18 @@ So the last ack stays where it is until the new record lands, and only the windo
 
 Raising a head that is behind was not built. The model shows that it hides a loss which a boot would report.
 
+## The gain
+
+5,000 programs made 50,000 writes a second, and their cell was down for a second before its recovery. The two commits ran in turn on 32 cores.
+
+| Three runs of each | Exit and boot again | Carry on |
+|---|---|---|
+| Writes that failed | 71,022, 69,301, 73,437 | 0, 0, 0 |
+| Writes that were not made, since their program was down | 41,709, 37,181, 48,843 | 0, 0, 0 |
+| From `recover apply` until the last program had claimed, s | 1.7, 1.6, 2.0 | 1.4, 1.4, 1.3 |
+
+The longest write waited 2.6 s. The fleet's threads ran up to 0.9 s late meanwhile, probably because they make an owner's handshake at once, where they queue a boot's.
+
 ## Checks
 
 `lab/models/tests/renewal.rs` searches two instances and a recovery to any earlier record, and breaks without each of the four checks. The SDK's tests crash an owner at every step, also on a disk that deletes
