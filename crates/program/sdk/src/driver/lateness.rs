@@ -20,9 +20,11 @@ impl AnswerTimer {
         self.timed.get_or_insert_with(|| (serial, now()));
     }
 
-    /// Takes an answer, and says whether it was late, if it covers the request that is being timed.
+    /// Takes an answer, and says whether it was late, if it is to the request that is being timed.
     pub fn answered(&mut self, serial: u64, has_acked: bool, now: Instant) -> Option<bool> {
-        let took = now - self.timed.take_if(|timed| timed.0 <= serial)?.1;
+        // A request that another has overtaken may have been lost, which says nothing of a queue.
+        let (_, sent) = self.timed.take_if(|it| it.0 <= serial).filter(|it| it.0 == serial)?;
+        let took = now - sent;
         let quickest = self.quickest[usize::from(has_acked)].get_or_insert(took);
         *quickest = took.min(*quickest);
         Some(took > *quickest + LEAST_MARGIN.max(*quickest / 2))
@@ -45,5 +47,17 @@ mod tests {
         assert!(is_late(false, 9) && is_late(true, 61));
         // However long it lasts.
         assert!((0..1000).all(|_| is_late(true, 70)) && !is_late(true, 45));
+    }
+
+    #[test]
+    fn a_lost_request_is_not_late() {
+        let (mut timer, start) = (AnswerTimer::default(), Instant::now());
+        for (sent, answered, milliseconds, verdict) in
+            [(1, 1, 1, Some(false)), (2, 3, 100, None), (4, 4, 100, Some(true))]
+        {
+            timer.sent(sent, || start);
+            let now = start + Duration::from_millis(milliseconds);
+            assert_eq!(timer.answered(answered, true, now), verdict);
+        }
     }
 }
