@@ -30,7 +30,8 @@ The two commits ran in turn on a machine of 32 cores, with modelled hosts' disks
 | Four volumes with 5,000 writes a second each: the median | 1.8, 1.8, 1.8 | 1.7, 2.1, 1.7 |
 | `lossy-host.toml`: the p99. Its bound is 250. | 189, 191, 185 | 211, 203, 251 |
 
-**The lossy host pays for it, and missed its bound once.** A lost request makes the next answer look late. The program then has one request under way, and no later one to cover its next loss.
+**The lossy host paid for it, and missed its bound once.** A lost request made the next answer look late. The program then had one request under way, and no later one to cover its next loss.
+So only a request's own answer is now timed. In two runs of a development build on another machine, the lossy host's p99 was then 182 and 177 ms. The surge's reads had a median of 17 and 16, and a p99 of 59 and 55.
 
 With `scripts/bench-loss`, which drops 1% of the real packets between agents and gateways, 50,000 writes a second had a p99 of 13.6, 14.8 and 13.1 ms before, and 13.2, 13.1 and 13.1 after. The target is 25.
 
