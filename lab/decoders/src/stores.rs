@@ -20,6 +20,8 @@ pub const EPOCH: u64 = 100;
 pub const LOG: FileName = FileName { counter: EPOCH + 1, kind: FileKind::Log };
 const CHECKPOINT: FileName = FileName { counter: EPOCH, kind: FileKind::Checkpoint };
 pub const CHECKPOINT_BYTES: &[u8] = b"a sealed state";
+/// Far more than any one input calls for.
+const MAX_JOBS: usize = 10_000;
 
 /// A volume whose one record lists one checkpoint.
 pub struct StoredFixture {
@@ -91,7 +93,7 @@ impl InstantStore {
 
     fn give(&mut self, input: StoreInput) {
         self.core.handle(self.now, input);
-        let volume = STORED.owner.volume.id();
+        let (volume, mut jobs) = (STORED.owner.volume.id(), 0);
         while let Some(output) = self.core.next_output() {
             let input = match output {
                 StoreOutput::Send { message: FromStore::Receipt { digest, .. }, .. } => {
@@ -111,6 +113,8 @@ impl InstantStore {
                 }
                 StoreOutput::Dial(machine) => StoreInput::PeerUp(machine),
                 StoreOutput::Disk(job) => {
+                    jobs += 1;
+                    assert!(jobs < MAX_JOBS, "one input keeps the disk busy: {:?}", job.op);
                     StoreInput::Disk { ticket: job.ticket, result: self.shelf.run(&job.op) }
                 }
                 StoreOutput::ReadHead { volume, ticket } => {

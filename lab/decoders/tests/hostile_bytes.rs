@@ -92,6 +92,16 @@ fn a_log_of_format_1_whose_voter_is_no_member_is_refused() {
     assert!(!(target.feed)(&log));
 }
 
+/// Each file is named after its target, a dot, and what it once did.
+#[test]
+fn nothing_that_a_fuzzer_has_found_comes_back() {
+    let found = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/found")).unwrap();
+    for path in found.map(|entry| entry.unwrap().path()) {
+        let target = path.file_stem().unwrap().to_str().unwrap();
+        tallyguard_decoders::fuzz(target, &std::fs::read(&path).unwrap());
+    }
+}
+
 #[test]
 fn each_decoder_has_a_fuzz_target() {
     let manifest = include_str!("../../../.fuzz/Cargo.toml");

@@ -14,7 +14,7 @@ use crate::wake::NextWake;
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tallyguard_layout::{FileCheck, FileKind, FileName, Listed, LogScanner, counter_of};
-use tallyguard_protocol::ids::Digest;
+use tallyguard_protocol::ids::{Digest, Hash};
 
 /// How long something that the store lacks may still be on its way from the owner.
 const OWNER_PATIENCE: Duration = Duration::from_millis(100);
@@ -41,6 +41,9 @@ pub(super) struct MendingRounds {
     /// The files that this round has tried, and None for the head's log.
     tried: BTreeSet<Option<FileName>>,
     has_failed: bool,
+    /// What files have been hashed against since the store began to lack something. A file keeps only its last
+    /// proof, so without this, two hashes for one file would be checked in turn for ever.
+    checked: BTreeSet<(FileName, u64, Hash)>,
     /// When the store began to lack something.
     since: Option<Duration>,
     next_at: Duration,
@@ -187,8 +190,12 @@ impl Replica {
         let may_have = |target: &FetchTarget| {
             let &FetchTarget::File(listed) = target else { return None };
             let kept = self.files.get(listed.file)?;
-            let may_have = kept.length >= listed.length && kept.proof != FileProof::Fails(listed);
-            may_have.then_some(NextChore::Check(listed))
+            let is_new = match kept.proof {
+                FileProof::None | FileProof::Named => true,
+                FileProof::Fails(failed) if failed == listed => false,
+                _ => !self.mending.checked.contains(&(listed.file, listed.length, listed.hash)),
+            };
+            (kept.length >= listed.length && is_new).then_some(NextChore::Check(listed))
         };
         if let Some(check) = lacks.iter().find_map(may_have) {
             return Some(check);
@@ -302,6 +309,7 @@ impl Replica {
                 VolumeChore::Scan { log, ahead: Box::new(index.scanner.clone()), index }
             }
             NextChore::Check(listed) => {
+                self.mending.checked.insert((listed.file, listed.length, listed.hash));
                 self.read_for_chore(listed.file, 0, true, around);
                 let doubt = self.files.change(listed.file).and_then(|it| it.doubt.take());
                 VolumeChore::Check {

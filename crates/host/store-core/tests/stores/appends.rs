@@ -2,9 +2,11 @@
 
 use crate::pen::Pen;
 use crate::world::*;
-use tallyguard_copies::{FromStore, LinkRefusal, MAX_PIECE, MAX_READS, Shortfall, ToStore};
+use tallyguard_copies::{
+    Completes, FromStore, LinkRefusal, MAX_PIECE, MAX_READS, Shortfall, ToStore,
+};
 use tallyguard_layout::Needs;
-use tallyguard_protocol::ids::Digest;
+use tallyguard_protocol::ids::{Digest, Hash};
 use tallyguard_protocol::record::{CLAIM_JUMP, Command, Record, VolumeState};
 use tallyguard_protocol::store_link::LinkPeer;
 use tallyguard_store_core::{FileSlot, ShelfOp, VolumeOp};
@@ -83,10 +85,40 @@ fn other_bytes_from_an_owner_spoil_no_head_and_leave_no_false_belief() {
     let mut owner = world.filled();
     let (mut piece, digest) = (owner.pen().record(10).remove(0), owner.pen().digest);
     assert!(world.gather(&mut owner, &[ToStore::Append(piece.clone())], digest, SECOND));
-    (piece.offset, piece.completes) = (piece.offset - 20, tallyguard_copies::Completes::Nothing);
+    (piece.offset, piece.completes) = (piece.offset - 20, Completes::Nothing);
     world.tell_all(&owner, ToStore::Append(piece));
     world.wait(SECOND);
     assert!(world.has_head(0) && !world.fleet.core(0).unwrap().holds(world.volume, digest));
+}
+
+#[test]
+fn an_owner_that_gives_one_file_two_hashes_has_it_read_once_for_each() {
+    let mut world = World::new(3, 0);
+    let mut owner = world.filled();
+    let segment = world.needs().files().find(|it| it.file.is_segment()).unwrap();
+    let mut pieces = owner.pen().segment(1, false);
+    let (file, completes) = (segment.file, Completes::File(Hash([7; 32])));
+    (pieces[0].file, pieces[0].offset, pieces[0].completes) = (file, 0, completes);
+    world.tell_all(&owner, ToStore::Append(pieces.remove(0)));
+    world.wait(10 * SECOND);
+    for store in 0..3 {
+        assert_eq!(world.fleet.core(store).unwrap().totals().damaged_files, 1);
+    }
+    world.end(owner);
+    world.boot();
+}
+
+#[test]
+fn of_many_counts_that_wait_for_a_stalled_disk_all_but_the_newest_are_answered_at_once() {
+    let mut world = World::new(3, 0);
+    world.filled();
+    world.fleet.stall_disk(0, world.now + 60 * SECOND);
+    let count = ToStore::Count { volume: world.volume, head: world.head() };
+    let links = Vec::from_iter((0..40).map(|_| world.connect(0, LinkPeer::Visitor).unwrap()));
+    links.iter().for_each(|link| world.send(0, *link, count.clone()));
+    world.wait(SECOND / 2);
+    let answered = Vec::from_iter(links.iter().map(|link| world.inbox(*link).len()));
+    assert_eq!(answered, [vec![1; 24], vec![0; 16]].concat());
 }
 
 #[test]
