@@ -71,7 +71,7 @@ So a boot fences only on one of three stated grounds: the owner's lock in this d
 |---|---|---|
 | A boot on a synchronous replica of a busy owner | It fenced after 12 to 48 heads. | It ends `unavailable`, unless it is a promoted standby. |
 | A boot on a copy that lags | It waited up to its timeout. | It is refused without a wait. |
-| A promoted standby whose mirror stalls after its fence | It waited for its timeout. | It ends `stale`, and the volume has no owner until the next launch. |
+| A promoted standby whose mirror stalls after its fence | It waited for its timeout. | The same. We first dropped that wait too, which [was a mistake](bugs/Z291-a-promoted-standby-does-not-wait-for-its-mirror.md). |
 
 The tests of mirrors used to allow a boot or a spared owner. Those of a plain boot now demand that it fails and fences nobody, and those of damaged disks run as
 promoted standbys, since no other launch could fence there. The simulator's disks now show the owner's lock, so that its boots still fence.

@@ -15,7 +15,8 @@
 //!
 //! To start again is to ask for the head, or to send `Fence` if a busy owner keeps outrunning the
 //! boot. A refusal is final once another attempt finds the same files or the same head. A standby
-//! that may not take the volume yet goes from each check to `Resting`.
+//! that may not take the volume yet goes from each check to `Resting`. So does a promoted one whose
+//! disk lacks the head that it has fenced, until its timeout.
 
 use super::channel::{Heard, MeshChannel, too_low};
 use super::standby::StandbyRole;
@@ -240,7 +241,8 @@ impl Claimant {
     /// Fails with the last attempt's refusal if the storage lists the same files as it did then.
     pub fn note_listing(&mut self, is_unchanged: bool) -> Result<(), Error> {
         self.files_steady = std::mem::replace(&mut self.has_listed, true) && is_unchanged;
-        self.refusal.take().filter(|_| self.files_steady).map_or(Ok(()), Err)
+        let is_final = self.files_steady && !self.takeover.awaits_its_disk(self.timeout_ticks);
+        self.refusal.take().filter(|_| is_final).map_or(Ok(()), Err)
     }
 
     /// Whether a claim on this head is all but sure to lose, so that its check can only earn a fence.
@@ -312,6 +314,9 @@ impl Claimant {
     }
 
     pub(super) fn tick(&mut self, stall: Stall) -> Result<(), Error> {
+        if self.is_resting() {
+            self.takeover.note_rest();
+        }
         match &mut self.stage {
             ClaimStage::Resting { ticks: ..=1 } => self.ask(Command::Head),
             ClaimStage::Resting { ticks } => *ticks -= 1,
@@ -424,6 +429,10 @@ impl Claimant {
             self.refusal.take_if(|it| may_heal && it.code() != Code::MeshBehind);
             let ticks = standby.next_rest(self.new_bytes > CAUGHT_UP_BYTES);
             self.stage = ClaimStage::Resting { ticks };
+            return Ok(());
+        }
+        if self.refusal.is_some() && self.takeover.awaits_its_disk(self.timeout_ticks) {
+            self.stage = ClaimStage::Resting { ticks: 1 };
             return Ok(());
         }
         let seeks = self.seeks_the_volume();

@@ -34,6 +34,8 @@ pub(super) struct Takeover {
     held: u32,
     last_look: LookResult,
     has_fenced: bool,
+    /// The ticks that it has rested since. Loads do not count, or a slow one could use up the wait.
+    rested: u64,
 }
 
 #[derive(Default, Clone, Copy, PartialEq)]
@@ -99,6 +101,19 @@ impl Takeover {
     /// Whether the last look brought a fence nearer.
     pub fn has_kept_up(&self) -> bool {
         self.last_look == LookResult::KeptUp && self.may_fence()
+    }
+
+    /// Whether its fence has left the volume with no owner, on the operator's word that this disk gets every
+    /// write. That need not be at once, so no refusal stands until it has rested for a timeout.
+    pub fn awaits_its_disk(&self, timeout_ticks: u64) -> bool {
+        self.has_fenced
+            && self.grounds == Some(FenceGrounds::Promotion)
+            && self.head.is_some_and(|it| it.owner.is_none())
+            && self.rested < timeout_ticks
+    }
+
+    pub fn note_rest(&mut self) {
+        self.rested += u64::from(self.has_fenced);
     }
 
     /// Call it after an attempt that failed. A boot fences at most once.

@@ -496,17 +496,13 @@ fn a_copy_that_is_updated_in_passes_of_any_pace_boots_or_fences_nobody() {
     race_on_passes(PlainBoot);
 }
 
-/// Expected to fail: after its fence, a standby does not wait for the next pass.
 #[test]
-#[should_panic = "no instance is left"]
-fn known_issue_a_promoted_standby_on_a_mirror_boots_or_fences_nobody() {
+fn a_promoted_standby_on_a_mirror_boots_or_fences_nobody() {
     race_on_passes(PromotedStandby);
 }
 
-/// Expected to fail, for the same reason.
-#[test]
-#[should_panic = "Stale"]
-fn known_issue_a_promoted_standby_that_has_fenced_waits_for_a_copy_that_stalls() {
+/// Gives the standby and its disk, which has lacked the owner's last write for 500 ticks since the fence.
+fn fence_from_a_copy_that_stalls() -> (Rig, usize, usize) {
     let mut rig = Rig::new(0);
     rig.options.checkpoint_after = 20_000;
     let owner = rig.boot(0).unwrap();
@@ -526,8 +522,21 @@ fn known_issue_a_promoted_standby_that_has_fenced_waits_for_a_copy_that_stalls()
         rig.instance(claimant).tick();
     }
     assert_eq!((rig.instance(claimant).booted(), rig.head().owner), (None, None));
+    (rig, claimant, disk)
+}
+
+#[test]
+fn a_promoted_standby_that_has_fenced_waits_for_a_copy_that_stalls() {
+    let (mut rig, claimant, disk) = fence_from_a_copy_that_stalls();
     rig.disks[disk].visible = rig.files(0);
     rig.finish_boot(claimant).unwrap();
+}
+
+#[test]
+fn a_promoted_standby_whose_copy_never_gets_the_last_write_is_stale_in_the_end() {
+    let (mut rig, claimant, _) = fence_from_a_copy_that_stalls();
+    assert_eq!(rig.finish_boot(claimant).unwrap_err().code(), Code::Stale);
+    rig.boot(0).unwrap();
 }
 
 #[test]
