@@ -14,4 +14,4 @@ Found by: reading each queue and loop between programs and stores, and asking wh
 | A lying store | Say that the head's log has 1 GiB, which a boot fetched whole before it checked it. | Above 64 MiB, two zones must name the same log. |
 | A lying store | Never stop sending. The program read that link until it was empty, and heard no other. | One read for each event. |
 
-The first and the seventh have tests on real processes that fail without the fix. The share of memory has a unit test. The others are only exercised, since no test asserts a time.
+The first and the seventh have tests on real processes. The others have unit tests, which count turns, reads and answers where a whole process would show only a time. Each fails without its bound.

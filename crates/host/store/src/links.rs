@@ -269,3 +269,49 @@ impl LinkTable {
         overdue.map(|it| *it.0).chain(beyond_their_share(loads.collect())).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use mio::Poll;
+    use std::net::TcpListener;
+    use tallyguard_protocol::testbed::Testbed;
+
+    /// A table of `count` links that one store has dialled to another, whose handshakes have ended.
+    fn dialled(count: usize) -> (LinkTable, Vec<Token>) {
+        let (bed, poll) = (Testbed::new(1), Poll::new().unwrap());
+        let cell = bed.paper_cell().charter;
+        let (me, peer) = (bed.launch_store(&cell, 0), bed.launch_store(&cell, 1));
+        let (machine, listener) =
+            (peer.identity().machine, TcpListener::bind("127.0.0.1:0").unwrap());
+        let mut table = LinkTable::new(Token(0));
+        for _ in 0..count {
+            let (mut near, mut far) = (StoreLink::dial(&me, machine), StoreLink::accept(&peer));
+            while near.peer().is_none() {
+                far.receive(&near.take_output()).unwrap();
+                near.receive(&far.take_output()).unwrap();
+            }
+            table.dial(machine, listener.local_addr().unwrap(), near, poll.registry()).unwrap();
+        }
+        (table, (1..=count).map(Token).collect())
+    }
+
+    #[test]
+    fn a_peer_that_reads_nothing_loses_the_link_that_was_dialled_to_it() {
+        let (mut table, tokens) = dialled(1);
+        assert_eq!(table.overdue(Duration::ZERO), []);
+        table.get(tokens[0]).unwrap().socket.unsent = vec![0; 129 << 20];
+        assert_eq!(table.overdue(Duration::ZERO), tokens);
+    }
+
+    #[test]
+    fn all_visitors_have_one_place_in_a_turn_and_take_it_in_order() {
+        let (mut table, tokens) = dialled(4);
+        let (&owner, visitors) = tokens.split_last().unwrap();
+        visitors.iter().for_each(|it| table.set_end(*it, FarEnd::Visitor, Duration::ZERO));
+        for &visitor in visitors.iter().cycle().take(7) {
+            table.ready.extend(&tokens);
+            assert_eq!(table.take_ready(), [visitor, owner].into());
+        }
+    }
+}

@@ -117,3 +117,27 @@ impl StoreWorkers {
         self.greeters.send((token, life, link, bytes)).expect("a panic ends the process");
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tallyguard_protocol::testbed::Testbed;
+    use tallyguard_store_core::MemoryShelf;
+
+    #[test]
+    fn no_caller_is_greeted_once_it_has_been_dropped() {
+        let (bed, poll) = (Testbed::new(1), mio::Poll::new().unwrap());
+        let store = bed.launch_store(&bed.paper_cell().charter, 0);
+        let mail = ShellMail::new(poll.registry(), Token(0)).unwrap();
+        let disk = DiskUser::new(MemoryShelf::default(), Arc::new(StoreMetrics::default()));
+        let (workers, life) = (StoreWorkers::start(&disk, &mail).unwrap(), Arc::new(()));
+        workers.greet(Token(1), Weak::new(), StoreLink::accept(&store), vec![0]);
+        workers.greet(Token(2), Arc::downgrade(&life), StoreLink::accept(&store), vec![0]);
+        // Each thread lets go of the mail once its queue is empty.
+        drop(workers);
+        while Arc::strong_count(&mail.0) > 1 {
+            std::thread::yield_now();
+        }
+        assert!(matches!(mail.take()[..], [WorkerNews::Greeted(Token(2), _)]));
+    }
+}

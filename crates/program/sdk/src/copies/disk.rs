@@ -270,6 +270,7 @@ impl Drop for CopiesDisk {
 /// Where a [`StoreNetwork`] delivers. The volume's next steps run on the calling thread. It does not keep
 /// the volume alive, and ignores whatever concerns a link that has ended.
 #[derive(Clone)]
+#[cfg_attr(test, derive(Default))]
 pub struct StoreInbox(Weak<SharedCopies>);
 
 impl StoreInbox {

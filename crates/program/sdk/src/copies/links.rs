@@ -35,6 +35,9 @@ pub struct StoreLinkId {
 }
 
 impl StoreLinkId {
+    #[cfg(test)]
+    pub(crate) const FIRST: Self = Self { store: 0, purpose: LinkUse::Main, serial: 0 };
+
     /// Tells apart the stores of a group, from 0 to 5. A store has at most one link of each use at a time.
     pub fn store(self) -> usize {
         self.store.into()

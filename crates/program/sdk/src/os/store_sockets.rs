@@ -166,3 +166,34 @@ impl StoreSocket {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use mio::{Events, Poll};
+    use std::io::Write;
+    use tallyguard_protocol::testbed::Testbed;
+
+    #[test]
+    fn a_store_that_has_sent_much_is_read_once_for_each_event_and_gets_another() {
+        const READ: usize = 10;
+        let (bed, mut poll) = (Testbed::new(1), Poll::new().unwrap());
+        let mut sockets = StoreSockets::new(poll.registry().try_clone().unwrap());
+        sockets.buffer = Mutex::new([0; READ].into());
+        sockets.inbox.get_or_init(StoreInbox::default);
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let cipher = StoreLink::visit(&bed.authority, bed.machine(0).key.public());
+        sockets.dial(StoreLinkId::FIRST, listener.local_addr().unwrap(), cipher).unwrap();
+        // The start of a long message, which the cipher keeps.
+        let (mut store, _) = listener.accept().unwrap();
+        store.write_all(&[0xff; 20 * READ]).unwrap();
+
+        let (mut events, mut taken) = (Events::with_capacity(1), 0);
+        while taken < 20 * READ {
+            poll.poll(&mut events, Some(Duration::from_secs(60))).unwrap();
+            sockets.serve(events.iter().next().expect("the rest is never read"));
+            let now = sockets.slot(0).open.as_ref().unwrap().cipher.buffered();
+            assert!(now <= std::mem::replace(&mut taken, now) + READ);
+        }
+    }
+}
