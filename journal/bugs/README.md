@@ -91,13 +91,13 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z191](Z191-a-slow-voter-gets-no-permit-to-stop.md) | A slow voter gets no permit to stop. | open | |
 | [Z192](Z192-the-benchmark-passes-without-mending.md) | The benchmark can pass though copies do not mend, or standbys depose live owners. | fixed | `a_copy_that_is_never_mended_fails_the_run_with_no_bound` |
 | [Z240](Z240-hostile-links-used-up-stores-and-programs.md) | A hostile host's links could use up a store's descriptors, memory and time, and a program's. | fixed | `a_host_cannot_keep_the_links_of_its_dead_stores_open`, `a_boot_that_fetches_any_length_on_one_stores_word_is_caught` |
-| [Z242](Z242-a-callers-messages-keep-a-store-busy.md) | A caller's messages can keep a store's disk busy without end. | open | |
+| [Z242](Z242-a-callers-messages-keep-a-store-busy.md) | A caller's messages could keep a store's disk busy without end. | fixed | `an_owner_that_gives_one_file_two_hashes_has_it_read_once_for_each` |
 | [Z241](Z241-a-subverted-owner-can-bloat-a-stores-index.md) | An owner whose enclave has been broken into can fill its stores' memory. | documented limit | |
 | [Z200](Z200-a-refused-boot-fences-a-large-volumes-owner.md) | A refused boot fences a large volume's owner. | fixed | `a_boot_that_has_found_a_segment_gone_fences_nobody_unless_a_merge_has_replaced_it` |
 | [Z210](Z210-a-failing-instance-removed-segments-that-it-read.md) | A failing instance removed segments that its reads used. | fixed | `no_crash_or_waking_predecessor_loses_a_write_or_shows_a_wrong_value` |
 | [Z211](Z211-a-full-volume-under-a-quota-could-not-boot.md) | A full volume under a quota could not boot. | fixed | `the_room_under_a_quota_is_the_same_whether_or_not_the_reserve_fits` |
 | [Z290](Z290-a-proxy-stayed-with-a-silent-owner.md) | A proxy stayed with an owner that was frozen or cut off, though a standby had taken over. | fixed | `a_proxy_leaves_a_silent_owner_for_its_successor_on_another_host` |
-| [Z291](Z291-a-promoted-standby-does-not-wait-for-its-mirror.md) | A promoted standby on a mirror fences the owner, and is then refused. | open | `known_issue_a_promoted_standby_on_a_mirror_boots_or_fences_nobody` |
+| [Z291](Z291-a-promoted-standby-does-not-wait-for-its-mirror.md) | A promoted standby on a mirror fences the owner, and is then refused. | fixed | `a_promoted_standby_on_a_mirror_boots_or_fences_nobody` |
 | [Z292](Z292-a-spill-can-fail-when-another-fills-the-disk.md) | A spill can end its instance when another program fills the disk. | partly fixed | |
 | [Z293](Z293-a-repeated-log-proved-no-ack.md) | After deletions on a full disk, a recovery that lost them went unnoticed. | fixed | `a_recovery_that_loses_such_launches_revives_no_key` |
 | [Z66](Z66-a-copy-at-a-running-nodes-path.md) | A copy at a running node's data path is an old disk. | fixed | `a_recovery_does_not_take_the_copy_that_a_running_node_was_given_for_its_log` |
@@ -142,7 +142,7 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z182](Z182-a-merge-gives-a-volume-a-group-that-lacks-it.md) | A merge gives a volume a group that has none of its files, or lowers its space. | fixed | `a_merge_takes_the_group_that_the_head_names_and_the_greater_space` |
 | [Z183](Z183-signing-copies-too-early-strands-a-volume-of-0.6.md) | A volume of 0.6 that is signed with copies can be neither seeded nor upgraded. | fixed | `a_volume_gets_a_manifest_with_one_copy_until_its_head_names_a_group` |
 | [Z270](Z270-a-group-of-four-outlived-no-zone.md) | In a group of four hosts, no standby took over when the larger zone was lost. | fixed | `a_standby_acks_within_two_seconds_of_a_zones_death_in_a_group_of_any_size` |
-| [Z272](Z272-a-revoked-owner-keeps-its-standbys-out.md) | An idle owner on a revoked host keeps its standbys out. | fixed, by the drain | `draining_a_revoked_host_deposes_the_idle_owner_that_still_runs_there` |
+| [Z272](Z272-a-revoked-owner-keeps-its-standbys-out.md) | An idle owner on a revoked host keeps its standbys out. | open, until the host is drained | `draining_a_revoked_host_deposes_the_idle_owner_that_still_runs_there` |
 | [Z273](Z273-a-large-sql-load-is-slow-on-slow-syncs.md) | A large SQL load with random keys is slow on a disk with slow syncs. | open | |
 | [Z274](Z274-an-owner-that-carried-on-could-not-move-back.md) | An owner that had carried on after a recovery never followed its volume back to that cell. | fixed | `an_owner_that_has_carried_on_follows_its_volume_away_and_back` |
 | [Z271](Z271-a-store-that-the-cell-refuses-was-counted.md) | The tools counted a revoked or retired store as a copy. | fixed | `a_revoked_host_gets_no_new_volume_and_loses_its_place` |

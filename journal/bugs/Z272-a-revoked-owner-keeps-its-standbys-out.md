@@ -1,6 +1,6 @@
 # An idle owner on a revoked host keeps its standbys out
 
-Status: fixed, by the drain that must follow a revocation
+Status: open, until the drain that must follow a revocation
 Found by: reading takeovers beside revocations
 
 **How it showed.** An idle `kv` with copies ran on one host, with a standby on another. Eight seconds after `order revoke-machine`, the owner still ran and the standby still waited.
@@ -12,5 +12,8 @@ A thief need never stop beating.
 **Fix.** A standby with a later group than the owner's takes over whatever the beats say. A revoked host must be drained at once in any case, and the same rule deposes an owner on a hostile host that is not revoked.
 
 The cell could instead have named no owner to the stores. But a store reads no head while beats come, so each would have had to poll: 8,000 reads a second for 40,000 volumes, to notice within 30 seconds.
+
+Stores could refuse a revoked machine's links, which would also keep a thief from reading files until the drain. But a machine's copy of the mesh directory has no revocations, on purpose.
+They would need a file of their own, which the operator would have to publish to every host, and that is most of a drain. So the rest is a known issue.
 
 **Tests.** `draining_a_revoked_host_deposes_the_idle_owner_that_still_runs_there` and `a_standby_with_a_later_group_takes_over_from_an_owner_that_goes_on_beating`

@@ -2,7 +2,7 @@
 
 use crate::copies::mending::{await_equal_copies, await_metric, contents, shelf, write};
 use crate::copies::signing::json_of;
-use crate::copies::{await_copies, kv_on, on_host, with_hosts};
+use crate::copies::{await_copies, destroy_host, kv_on, on_host, with_hosts};
 use crate::support::{Load, Local, Program, Signal, copy_files, eventually, freeze, signal};
 
 /// Loses all that `later` writes.
@@ -61,6 +61,36 @@ fn spares_with_the_old_state_do_not_hide_lost_writes_while_the_homes_are_away() 
     Program::start(boot.args(["--timeout", "2"])).refused("unavailable", 3);
     homes.iter().for_each(|&home| hosts[home].start().unwrap());
     Program::start(&mut on_host(&mesh, "kv", "ledger", spares[0])).refused("mesh_behind", 5);
+}
+
+/// The zones of hosts 0 and 1 ack the writes that a recovery then loses, and host 0 gets an empty disk.
+fn leave_one_zone_with_the_lost_writes() -> Local {
+    let mesh = with_hosts(3);
+    let hosts = mesh.local.hosts();
+    write(&mesh, 0);
+    await_equal_copies(&mesh);
+    hosts[2].kill();
+    recover_from_old_logs(&mesh, || {
+        write(&mesh, 1);
+        destroy_host(&mesh, 0);
+        hosts[1].kill();
+    });
+    [0, 2].into_iter().for_each(|host| hosts[host].start().unwrap());
+    mesh
+}
+
+#[test]
+fn limit_lost_writes_that_only_one_zone_has_go_unnoticed_while_it_is_away() {
+    let mesh = leave_one_zone_with_the_lost_writes();
+    assert_eq!(kv_on(&mesh, "ledger", 2).get("0").unwrap(), "0".repeat(200));
+}
+
+#[test]
+fn limit_lost_writes_that_only_one_zone_has_freeze_its_store_and_stop_no_boot() {
+    let mesh = leave_one_zone_with_the_lost_writes();
+    mesh.local.hosts()[1].start().unwrap();
+    await_metric(&mesh, 1, r#"volumes{state="frozen"}"#, |count| count == 1);
+    assert_eq!(kv_on(&mesh, "ledger", 2).get("0").unwrap(), "0".repeat(200));
 }
 
 #[test]
