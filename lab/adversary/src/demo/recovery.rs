@@ -22,12 +22,12 @@ pub fn old_logs(stage: &mut Stage) -> Result<&'static str> {
     stage.say("host", "offers the old logs from three machines, which answer for all five seats");
     let refusal = mesh.plan(&[]).err().context("the operator's tool drafted a plan")?;
     ensure!(refusal.to_string().contains("made no offer"), "{refusal}");
-    stage.say("owner", "gets no plan: seats 3 and 4 made no offer from their own machines");
+    stage.say("operator", "gets no plan: seats 3 and 4 made no offer from their own machines");
     drop(impostors);
 
     disks[..2].clone_from_slice(&old_disks[..2]);
     mesh.recover_from(&disks)?;
-    stage.say("owner", "reaches every machine and recovers the cell; two still offer old logs");
+    stage.say("operator", "reaches every machine and recovers the cell; two still offer old logs");
     stage.say("host", "starts the vault on the volume's copy, from before the deletion");
     stage.refuses("vault", "boot", &guest.launch(&old_volume)?.answer()?, "stale")?;
     let answer = guest.launch(&volume)?.booted()?.ask(&sign())?;
