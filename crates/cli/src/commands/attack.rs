@@ -33,7 +33,7 @@ pub struct Args {
     /// How many copies each volume has. With 3, the mesh has six stores, and they are attacked too.
     #[arg(long, default_value = "1", value_parser = ["1", "3"])]
     copies: String,
-    /// Write this much to each volume first, by the script's lines for ballast. 40MiB gives it segments.
+    /// Write this much to each volume first, by the script's lines for ballast. A volume has segments from 32MiB on with copies, or else from 128MiB.
     #[arg(long, value_name = "SIZE")]
     ballast: Option<ByteSize>,
     /// Play only these attacks.

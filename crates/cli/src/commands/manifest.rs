@@ -14,7 +14,7 @@ use tallyguard_ops::volumes::{old_cells, without_long_destroyed};
 use tallyguard_pack::Invocation;
 use tallyguard_protocol::ids::CellId;
 
-/// Sign what platforms may launch. Only `program` asks the cells.
+/// Sign the permission to launch a program, a node or a store.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -46,13 +46,13 @@ enum Verb {
     },
     /// Sign a program once for each volume, pinned to the current identity of the volume's cell.
     ///
-    /// With --new, each new volume is created in the cell whose tag ends its name. Without --new,
-    /// --cell must have every volume, and is asked for those that the register lacks.
+    /// With --new, each volume is created in the cell whose tag ends its name. Without --new, any --cell
+    /// must have every volume, and is asked for those that the mesh directory does not list.
     ///
-    /// The register records each one's birthplace and program, and no other program is signed for it. It asks
-    /// each of their cells whether it has been recovered since this mesh directory was written. If one does not
-    /// answer, it needs --identity, unless this key has seen that identity serve and the program's
-    /// security version stays as it was.
+    /// The mesh directory records each volume's cell and program, and signs no other program for it.
+    ///
+    /// The command asks each cell whether it has been recovered. If one does not answer, give --identity.
+    /// That is not needed if this key has seen the cell's identity serve, and the security version is unchanged.
     ///
     /// A volume that has been given copies keeps them, with or without --copies.
     Program {

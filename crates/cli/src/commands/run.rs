@@ -74,7 +74,7 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS", env = "TALLYGUARD_TIMEOUT")]
     #[arg(default_value = "10", value_parser = seconds)]
     timeout: Duration,
-    /// Open the volume only when its owner has ended. With one copy, keep up with that in --disk.
+    /// Wait, and take the volume over when its owner ends. With one copy, --disk must have the owner's files.
     ///
     /// Give it to every launch of a service. See also `volume promote`.
     #[arg(long)]

@@ -20,7 +20,7 @@ use tallyguard_protocol::group::StoreGroup;
 /// A write needs receipts from this many zones.
 const ZONES_FOR_A_WRITE: usize = 2;
 
-/// Put the config's hosts in groups that keep volumes' copies, and see whether one may stop.
+/// Plan which hosts keep volumes' copies, and check whether a host may be stopped.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -31,10 +31,10 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Verb {
-    /// Give each new host a group, and give another the place of each that is gone, draining or revoked.
+    /// Put new hosts in groups, and replace the hosts that are gone, draining or revoked.
     ///
-    /// It moves no volume. A volume goes to its new group once it has been signed and launched again, and a
-    /// group changes no further until the stores say that all its volumes have.
+    /// It moves no volume. A volume goes to its new group once it has been signed and launched again. A
+    /// group can change again only once all its volumes have done so.
     Plan {
         #[command(flatten)]
         timeout: TimeoutArg,
