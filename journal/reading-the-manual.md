@@ -52,3 +52,27 @@ command against the real units found what the stand-ins hid:
 | Running `tallyguard platform` | The unit runs `tallyguard-platform`. | The rehearsal does too. |
 | The set-up's shell functions | Neither upgrade page could be pasted. | Both use `ssh` and `rsync`, or link to a runbook. |
 | A step in prose | A platform's signer floor needed an edit of every unit file. | The unit reads `/etc/default/tallyguard`. |
+
+## Following the manual of 0.7
+
+A model that had written none of the code followed the manual with a development build. As an ordinary user it ran the demo,
+the README's commands, the trial of copies, the set-up and every runbook of copies. It also ran the first program, a volume of
+300 MB with a damaged segment, and Redis with three copies through the loss of its host's store. Every command did what its
+page said. These places misled it:
+
+| Where | What a reader would believe | What is true |
+|---|---|---|
+| `--check-later` | The old disk can go once the scrub says that it has read every segment. | That line also came after a warning of damage. |
+| The set-up | The stand-in for `ssh` is a detail of a late section. | Without it, the page's commands go to real machines. It is now the first step. |
+| `attack --ballast` | 40 MiB gives any volume segments. | With one copy it takes 128 MiB. |
+| A mounted Redis with a mistyped flag | It runs, since its boot succeeds and `run` exits 0. | It has crashed, and only `--show-output` says so. |
+| The recovery checklist | Programs exit after a recovery. | Most carry on. |
+| The table of attacks | It covers every promise. | It had no row for segments or mounts. |
+| The demo's last scene | The "owner" recovers the cell. | The manual's owner is an instance of a program, and this was the operator. |
+
+The hardest pages were not hard for their sentences' length. They gave a rule's reason before its use, or used a word that only
+its author had: *beat*, *depose*, *passes for*, *go on from*. So each was rewritten in the order in which a reader acts. The words
+for that came from facts that stood on two pages, chiefly the two on copies.
+
+We left the rules for rare recoveries in the operators' design page. Moving them into the manual would have added a twelfth to it,
+and each error message already says what to do.
