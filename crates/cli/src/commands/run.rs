@@ -33,7 +33,7 @@ use tallyguard_sdk::enclave::Dir;
 pub struct Args {
     /// `kv`, `limiter`, `sql`, `vault`, or the path of your own program or pack, such as `./counter`.
     ///
-    /// With --mount, any program, such as `redis-server`.
+    /// With --mount, any program, such as `node`.
     #[arg(value_parser = ProgramArg::parse)]
     program: ProgramArg,
     /// A further file that the program runs, such as a script. Name it among the arguments too.

@@ -24,7 +24,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 const CACHED_FOR: Duration = Duration::from_secs(1 << 30);
-/// One request is one change, so this is the longest write that cannot tear.
+/// One request is one change. The kernel also splits shorter writes, as at the end of a page that it has not read.
 const MAX_WRITE: u32 = 1 << 20;
 /// In blocks. No write fails for want of room, so the program is never told of a shortage.
 const CLAIMED_ROOM: u64 = 1 << 32;

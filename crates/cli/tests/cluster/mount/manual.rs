@@ -13,13 +13,20 @@ fn blocks(heading: &str, language: &str) -> String {
     section.split(&opening).skip(1).map(block).collect()
 }
 
+/// The commands that write `start-redis`.
+pub fn writing_of_start_redis() -> String {
+    let commands = blocks("Redis", "sh");
+    commands[..commands.find("redis() {").unwrap()].into()
+}
+
 /// In namespaces of its own, the page's ports are free, and nothing outlives it.
 fn rehearse(heading: &str, programs: &[&str]) {
     if !can_mount_with(&[programs, &["ip"]].concat()) {
         return;
     }
     let (scratch, mut shell) = (Mesh::empty(), tallyguard_platform::tied_command("timeout"));
-    let script = ["ip link set lo up\n", &blocks("Start a mesh", "sh"), &blocks(heading, "sh")];
+    let mesh = blocks("Start a mesh", "sh");
+    let script = ["ip link set lo up\n", &mesh, &writing_of_start_redis(), &blocks(heading, "sh")];
     // A crowded machine may take long to stop a program.
     let script = script.concat().replace("tallyguard run ", "tallyguard run --stop-timeout 120 ");
     let path = format!(

@@ -6,6 +6,7 @@ mod manual;
 mod privacy;
 mod redis;
 mod refusals;
+mod torn_writes;
 
 use crate::support::{Mesh, descendants};
 use std::io::Write;
