@@ -99,6 +99,29 @@ fn a_mesh_is_recovered_without_a_node_whose_machine_was_revoked() {
 }
 
 #[test]
+fn one_cell_is_recovered_and_another_founded_in_one_start() {
+    let mut dev = Dev::start(&["--nodes", "3"]);
+    dev.stop();
+    let path = dev.dir.join("tallyguard.toml");
+    let mut config = std::fs::read_to_string(&path).unwrap() + "[[cell]]\nname = 'second'\n";
+    for id in 10..13 {
+        let (name, keys) = (format!("second-{id}"), dev.dir.join("throwaway"));
+        let mut enrol = dev.command(&["machine", "enrol", &name]);
+        enrol.arg("--platform-root").arg(keys.join("platform-root.key")).arg("--out");
+        run(enrol.arg(keys.join(format!("{name}.machine")))).ok();
+        config += &format!(
+            "[[cell.seat]]\nid = {id}\nmachine = '{name}'\nzone = 'zone-{id}'\n\
+             client = '127.0.0.1:1{id}1'\npeer = '127.0.0.1:1{id}2'\n"
+        );
+    }
+    std::fs::write(path, config).unwrap();
+    run(&mut dev.command(&["cell", "define", "--cell", "second", "--voters", "3"])).ok();
+    dev.recover();
+    let cells = dev.healthy()["cells"].take();
+    assert_eq!([&cells[0]["view"]["generation"], &cells[1]["view"]["generation"]], [1, 0]);
+}
+
+#[test]
 fn a_mistaken_directory_is_left_alone() {
     let mesh = Mesh::empty();
     run(&mut mesh.dev_command(&["--recover"])).fails(2, "no development mesh");

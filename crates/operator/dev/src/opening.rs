@@ -5,6 +5,7 @@
 
 use super::{LocalNode, LocalOptions, STARTUP_TIMEOUT, Throwaway};
 use anyhow::{Context, Result, anyhow};
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tallyguard_ops::asking::progress::{self, NextStep};
 use tallyguard_ops::cell::Cell;
@@ -43,7 +44,15 @@ pub fn open_cells(
         keys.sign_file(&cell.proposal_path())?;
         keys.install(dir, &cell, STARTUP_TIMEOUT)
     };
-    in_parallel(dir.cells().into_iter().enumerate(), open).into_iter().collect()
+    // A founding asks the other cells by their charters, which a recovery replaces.
+    let (old, new): (Vec<_>, _) =
+        dir.cells().into_iter().enumerate().partition(|(_, cell)| cell.is_founded());
+    let mut charters = BTreeMap::new();
+    for cells in [old, new] {
+        let opened = in_parallel(cells, |cell| Ok((cell.0, open(cell)?)));
+        charters.extend(opened.into_iter().collect::<Result<Vec<_>>>()?);
+    }
+    Ok(charters.into_values().collect())
 }
 
 /// The binary may have been rebuilt since the last start. The security version must not fall.
