@@ -127,6 +127,7 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z166](Z166-a-full-mount-cannot-remove-files.md) | A mounted volume on a full disk could not remove files. | fixed | `a_volume_with_no_room_takes_a_removal_and_a_record` |
 | [Z260](Z260-removing-a-mounted-file-took-quadratic-time.md) | Removing a large mounted file took quadratic time. | fixed | `removing_a_file_reads_few_of_its_blocks` |
 | [Z14](Z14-node-could-not-load-a-measured-script.md) | `run node --file s.js` could not load the script. | fixed | `node_loads_a_measured_script` |
+| [Z15](Z15-a-reader-hid-a-configs-writer.md) | A reader of the config hid its writer from a relay. | fixed | `a_reader_that_opens_the_file_just_before_a_writer_does_not_hide_it` |
 | [Z16](Z16-no-time-over-ipv4-with-bindv6only.md) | Lockouts did not end if `net.ipv6.bindv6only` was 1. | fixed | `a_server_is_reached_over_ipv4_though_the_hosts_sockets_are_for_ipv6_only` |
 | [Z168](Z168-calls-time-out-on-a-nearly-full-disk.md) | Calls time out on a nearly full disk. | fixed | `no_write_times_out_however_slow_merges_are_and_however_many_wait_before_it` |
 | [Z140](Z140-spares-undid-a-freeze.md) | Spares undid a freeze, so a volume booted old or empty, and the frozen copies were deleted. | fixed | `spares_do_not_vouch_for_a_head_that_the_homes_know_to_be_behind` |

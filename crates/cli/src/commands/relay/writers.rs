@@ -28,6 +28,8 @@ fn watch(events: &OwnedFd, file: &Path) -> io::Result<(i32, Vec<u8>)> {
         | WatchFlags::CLOSE
         | WatchFlags::MOVED_TO
         | WatchFlags::EXCL_UNLINK;
+    // Equal events in a row are joined, which would spoil the count of opens. This watch's come between them.
+    inotify::add_watch(events, &file, WatchFlags::OPEN | WatchFlags::CLOSE)?;
     Ok((inotify::add_watch(events, dir, wanted)?, name.as_bytes().into()))
 }
 
@@ -116,6 +118,20 @@ mod tests {
         fs::rename(&dir, old).and_then(|()| fs::create_dir(&dir)).unwrap();
         let mut file = File::create(&path).unwrap();
         file.write_all(b"part").unwrap();
+        assert!(writers.are_at_work(), "a part passes for the whole");
+        drop(file);
+        assert!(!writers.are_at_work());
+    }
+
+    #[test]
+    fn a_reader_that_opens_the_file_just_before_a_writer_does_not_hide_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("config");
+        fs::write(&path, "whole").unwrap();
+        let mut writers = Writers::of(&path).unwrap();
+        let (reader, mut file) = (File::open(&path).unwrap(), File::create(&path).unwrap());
+        file.write_all(b"part").unwrap();
+        drop(reader);
         assert!(writers.are_at_work(), "a part passes for the whole");
         drop(file);
         assert!(!writers.are_at_work());
