@@ -36,3 +36,15 @@ A delegation's limits travel inside its list of signatures, and the made-up valu
 
 Its `dev --recover` cannot found one cell while it recovers another. The founding reads the other cell's charter, waits for that cell, and then finds
 the charter out of date. The script holds the founding up with a pipe. The date of a hello is signed but never decoded, so it has no vector.
+
+## Release 0.7
+
+It was pinned before its last commit, by its own code. `dev --recover` now founds a cell only after the others' recoveries, so the script needs no pipe.
+
+The mesh of two cells came to 6 MB again, nearly all of it nodes' frames, which are padded to 4 KiB and sealed. Little in it was new, so only its decrypted logs are kept, as vectors.
+The stored mesh has one cell, with stores and the new kinds of manifest and of entry in the register, and takes 0.6 MB.
+
+The volume with segments was chosen from 800 lengths of one run of writes, by printing the list of runs of each: about one in fifty ends inside a merge. The database was made with the real sizes,
+since the crate's own tests shrink a map, which is part of the format.
+
+A store's `checked` file has no fixture. One that cannot be read only makes the store hash its segments again.

@@ -24,7 +24,7 @@ use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::{LogPart, LogReport, LoggedFloors, Offer};
 use tallyguard_protocol::ids::{Hash, MemberId, VolumeId};
 use tallyguard_protocol::manifest::Manifest;
-use tallyguard_protocol::naming::{NamingReport, VolumeEntry};
+use tallyguard_protocol::naming::{NamingReport, VolumeCreation, VolumeEntry};
 use tallyguard_protocol::order::{Halt, ListedOrder, Order, Receipt, RootHalt, SurvivorHalt};
 use tallyguard_protocol::parking::{FounderAnswer, FromKeeper, ToKeeper};
 use tallyguard_protocol::signed::Statement;
@@ -32,7 +32,7 @@ use tallyguard_protocol::token::{Enrolment, Token};
 use tallyguard_protocol::transfer::MigrationBatch;
 use tallyguard_protocol::wire::{self, Format};
 
-const RELEASES: [&str; 5] = ["0.2", "0.3", "0.4", "0.5", "0.6"];
+const RELEASES: [&str; 6] = ["0.2", "0.3", "0.4", "0.5", "0.6", "0.7"];
 
 /// Each leaf of a JSON value by its path, and the length of each list.
 type Leaves = BTreeMap<String, Value>;
@@ -166,6 +166,7 @@ fn every_signed_statement_has_its_released_hash() {
         hasher::<NamingReport>(),
         hasher::<FounderAnswer>(),
         hasher::<Page<FloorLevels>>(),
+        hasher::<VolumeCreation>(),
     ];
     let statements = RELEASES.iter().flat_map(|release| lines(release, "statements"));
     for (place, Hashed { kind, hash, value }) in statements {
@@ -195,6 +196,7 @@ fn replayed(records: &[LogRecord]) -> Leaves {
         value["level_4"] = serde_json::json!(state.level_4);
         value["level_5"] = serde_json::json!(state.level_5);
         value["level_6"] = serde_json::json!(state.level_6);
+        value["level_7"] = serde_json::json!(state.level_7);
     }
     value["rows"] = serde_json::json!(BTreeMap::from_iter(state.rows.iter()));
     value["tips"] = serde_json::json!(BTreeMap::from_iter(log.tips.iter()));

@@ -1,4 +1,4 @@
-//! The limits of the messages.
+//! The limits of the messages, and their bytes.
 
 use tallyguard_copies::*;
 use tallyguard_layout::{FileKind, FileName};
@@ -39,4 +39,23 @@ fn a_message_past_a_limit_is_refused() {
     }
     let answer = FromStore::Unknown(vec![VOLUME; MAX_VOLUMES_LISTED + 1]);
     assert!(FromStore::decode(&answer.encode()).is_err());
+}
+
+/// The encoding has no field names, so each line has its value as JSON too.
+fn assert_encodes_as_released<M: StoreMessage>(lines: &str) {
+    assert!(!lines.is_empty());
+    for line in lines.lines() {
+        let vector: serde_json::Value = serde_json::from_str(line).unwrap();
+        let bytes = hex::decode(vector["bytes"].as_str().unwrap()).unwrap();
+        let message = M::decode(&bytes).expect(line);
+        assert_eq!(serde_json::to_value(&message).unwrap(), vector["value"]);
+        assert!(message.encode() == bytes, "{line}");
+    }
+}
+
+/// Never remake the vectors. They were made with those in `crates/cell/node-core/tests/release-0.7`.
+#[test]
+fn every_message_is_encoded_as_in_release_0_7() {
+    assert_encodes_as_released::<ToStore>(include_str!("release-0.7/to-stores.jsonl"));
+    assert_encodes_as_released::<FromStore>(include_str!("release-0.7/from-stores.jsonl"));
 }

@@ -69,3 +69,21 @@ impl MountArgs {
         Ok(Self { pack: pack.into(), callers })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_plan_of_release_0_7_is_read() {
+        let text = r#"{"program": "/bin/p", "args": ["a"], "environment": {"K": "v"},
+            "directory": "/data", "ports": [6379]}"#;
+        let (mut pack, mut header) = (tar::Builder::new(Vec::new()), tar::Header::new_gnu());
+        header.set_size(text.len() as u64);
+        pack.append_data(&mut header, ".tallyguard-plan-1.json", text.as_bytes()).unwrap();
+        let pack = pack.into_inner().unwrap();
+        let plan =
+            MountPlan::first_of(&mut tar::Archive::new(&pack[..]).entries().unwrap()).unwrap();
+        assert_eq!((plan.program, plan.directory), ("/bin/p".into(), "/data".into()));
+    }
+}

@@ -34,7 +34,7 @@ fn a_log_of_release_0_3_or_earlier_that_was_not_halted_counts_as_damaged() {
     for release in ["0.1", "0.2", "0.3"] {
         assert_eq!(verdict(release, false), (true, true), "{release}");
     }
-    for release in ["0.4", "0.5", "0.5-ended", "0.6", "0.6-ended"] {
+    for release in ["0.4", "0.5", "0.5-ended", "0.6", "0.6-ended", "0.7"] {
         assert_eq!(verdict(release, false), (false, false), "{release}");
     }
 }

@@ -1,14 +1,15 @@
 //! Everything that each release since 0.2 stored opens whole. `release-0.2/make` tells the files'
-//! story, and each later release's `make.patch` what it added to that.
+//! story, and each later release's `make.patch` what it added to that. A release with a `make` of its own tells another.
 
 use super::stored::{Stored, take_machines};
+use crate::copies::{await_copies, kv_on};
 use crate::examples::example;
-use crate::support::{Program, run};
+use crate::support::{BINARY, Program, run};
 use serde_json::{Value, json};
 use tallyguard_ops::MeshDir;
 use tallyguard_ops::files::document::Document;
 use tallyguard_ops::files::keys::ForRoots;
-use tallyguard_protocol::manifest::SignedManifest;
+use tallyguard_protocol::manifest::{Role, SignedManifest};
 use tallyguard_protocol::order::{RootHalt, SignedOrder};
 
 #[test]
@@ -77,6 +78,41 @@ fn a_cell_that_ended_under_release_0_6_is_recovered_with_its_checkpoints_and_gap
         large.put("new", "1");
     }
     assert_bare_files_are_whole(&stored, "last");
+}
+
+#[test]
+fn a_mesh_that_ended_under_release_0_7_is_recovered_with_its_stores_and_its_register() {
+    let (stored, _machines) = (Stored::unpack("0.7"), take_machines("0.7"));
+    // This store has to learn of the volume from the others' files.
+    std::fs::remove_dir_all(stored.0.dir.join("hosts/host-2/store")).unwrap();
+    let _dev = stored.recover();
+    assert_ended_cell_is_whole(&stored);
+    await_copies(&stored.0, "copied", 3);
+    let mut copied = kv_on(&stored.0, "copied", 2);
+    (1..=11).for_each(|key| assert_eq!(copied.get(&key.to_string()).unwrap(), "copied"));
+    copied.put("new", "1");
+
+    let authority = MeshDir::open(&stored.0.dir).unwrap().authority;
+    let role = |name: &str| {
+        let path = stored.0.scratch(name).join(format!("{name}.manifest"));
+        SignedManifest::load(&path).unwrap().verify(&authority).unwrap().role.clone()
+    };
+    assert!(matches!(role("requested"), Role::ProgramThatChecksLater(..)));
+    let sign = |flags: &str| {
+        let fixed = format!("manifest program --name kv --image {BINARY} --security-version 1");
+        run(stored.operator(&format!("{fixed} --out again {flags}")).args(["--", "enclave", "kv"]))
+    };
+    sign("--volume requested --new --request job-2").fails(2, "is not new");
+    sign("--volume requested --new --request job-1").ok();
+    // Each such command reads the note that the unfinished one has left.
+    sign("--volume another --new").ok();
+    sign("--volume grouped").ok();
+    let signed = SignedManifest::load(&stored.0.scratch("again/grouped.manifest")).unwrap();
+    let copies = |role: Role| match role {
+        Role::ProgramWithCopies(.., copies) => copies,
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(copies(signed.unverified().role.clone()), copies(role("grouped")));
 }
 
 fn assert_ended_cell_is_whole(stored: &Stored) {

@@ -3,6 +3,8 @@
 //! That release's code wrote `papers.json`, and computed `vectors.json` from it. Never remake them:
 //! a difference means that users' volumes, charters or programs would stop working.
 
+mod stores;
+
 use serde::Deserialize;
 use std::collections::BTreeMap;
 use tallyguard_protocol::authority::Delegation;

@@ -32,3 +32,17 @@ pub(crate) fn show(cell: &Cell, plan: CellId, seats: &[SeatId]) -> Result<bool> 
     }
     Ok(now.seats.is_subset(&shown))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_note_of_release_0_7_is_read() {
+        let body = serde_json::json!({"plan": "07".repeat(32), "seats": [3]});
+        let note = serde_json::json!({"format": "silent seats that were shown", "version": 1, "body": body});
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, note.to_string()).unwrap();
+        assert_eq!(ShownSilence::load(file.path()).unwrap().seats, [3].into());
+    }
+}

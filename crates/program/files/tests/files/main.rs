@@ -3,6 +3,7 @@
 mod acks;
 mod crashes;
 mod large_files;
+mod stored_format;
 
 use tallyguard_files::{CommitPace, FileOwner, FileSystem, InodeKind, InodeNumber, NewFile, ROOT};
 use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};

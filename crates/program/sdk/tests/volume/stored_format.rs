@@ -4,7 +4,7 @@
 
 use crate::forgery::{entry, keyed_digest, seal_version_2};
 use crate::keyless::assert_every_tampering_is_rejected;
-use crate::rig::{Rig, VOLUME, content, verify};
+use crate::rig::{Content, Rig, VOLUME, content, verify};
 use std::path::Path;
 use tallyguard_layout::{Damage, Listed, Unverified};
 use tallyguard_protocol::ids::Digest;
@@ -12,10 +12,10 @@ use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::{Record, VolumeState};
 use tallyguard_sdk::instance::Purpose;
 use tallyguard_sdk::testbed::Files;
-use tallyguard_sdk::{Code, FileKind, FileName};
+use tallyguard_sdk::{Code, FileKind, FileName, View};
 
 /// A checkpoint, a log that ends in a write that was never acked, and the next instance's log.
-fn fixture(version: u8) -> (Rig, Files) {
+fn fixture(version: impl std::fmt::Display) -> (Rig, Files) {
     let dir =
         Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/version-{version}"));
     let head: Record =
@@ -41,6 +41,39 @@ fn opens_and_takes_more_writes(version: u8) {
     let (rebooted, long) = (rig.boot(disk).unwrap(), "1".repeat(300));
     let expected = content(&[("", "empty key"), ("kept", &long), ("logged", ""), ("new", "4")]);
     assert_eq!(rig.content(rebooted).unwrap(), expected);
+}
+
+/// None is a deletion.
+pub fn write_of_the_large_fixture(number: usize) -> (String, Option<String>) {
+    (format!("{:03}", number * 7919 % 400), (number % 7 != 3).then(|| format!("{number:40}")))
+}
+
+#[test]
+fn segments_of_version_4_open_in_the_middle_of_a_merge_and_take_more_writes() {
+    let (mut rig, files) = fixture("4-large");
+    verify(&files, rig.head().digest).unwrap();
+    let mut expected = Content::new();
+    for (key, value) in (0..598).map(write_of_the_large_fixture) {
+        expected.remove(key.as_bytes());
+        expected.extend(value.map(|value| (key.into(), value.into())));
+    }
+    // A rig's first launch has the id of the one that wrote the files.
+    let first = rig.launch(0, Purpose::Serve);
+    rig.kill(first);
+    let disk = rig.add_disk(files);
+    for _ in 0..2 {
+        let program = rig.boot(disk).unwrap();
+        assert_eq!(rig.content(program).unwrap(), expected);
+        // Only these reads go through the filters.
+        for (key, _) in (0..400).map(write_of_the_large_fixture) {
+            let (files, get) = (rig.files(disk), |it: &View| it.get(&key).map(<[u8]>::to_vec));
+            let (found, _) = rig.instance(program).read_through(&files, get).unwrap();
+            assert_eq!(found.unwrap().as_ref(), expected.get(key.as_bytes()));
+        }
+        rig.put(program, "new", "1").unwrap();
+        rig.rest();
+        expected.insert("new".into(), "1".into());
+    }
 }
 
 #[test]
