@@ -70,4 +70,4 @@ found no violation.
 The choice of one voter for a seat under a supervisor of 0.5 went, with the supervisor's checks for nodes of 0.4 and 0.5, and the build of 0.5 in CI. The tests of a rolling upgrade now start from 0.6.
 
 Levels 4 and 5 stay, since a cell of 0.6 is at one of them while a seat has no node, or after it has recovered old logs. A few tests still run 0.4, because only it writes a record of left disks, a log with trailers,
-or several cells with no tags. The platform's client still tolerates the shorter answers of platforms before 0.5.
+or several cells with no tags. Those tests now restart the host's platform on this release before they launch with it, since the client no longer asks whether a platform is older than 0.5.

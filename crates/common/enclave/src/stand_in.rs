@@ -32,7 +32,7 @@ pub struct Handover {
 }
 
 /// How far an enclave has come since its handover. It sends one byte at each stage, so the number of
-/// unread bytes is the stage. Enclaves up to release 0.4 send none.
+/// unread bytes is the stage.
 #[derive(Debug, Clone, Copy)]
 pub enum LaunchStage {
     Entered = 1,
@@ -68,7 +68,7 @@ impl Platform for StandIn {
     }
 }
 
-/// A platform of release 0.4 or earlier has hung up by now.
+/// The report is only advice, so a platform that has hung up is no error.
 fn report_stage(socket: &OwnedFd) {
     rustix::net::send(socket, &[0], SendFlags::NOSIGNAL | SendFlags::DONTWAIT).ok();
 }

@@ -3,7 +3,7 @@
 use crate::address::PlatformAddress;
 use crate::messages::{
     EnclaveSignal, Exited, FurtherFile, HostWish, LastReport, LaunchError, LaunchReply,
-    LaunchReport, LaunchRequest, ProcessHandle, ShimsReport, SignerFloor,
+    LaunchReport, LaunchRequest, ProcessHandle, SignerFloor,
 };
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
@@ -80,8 +80,7 @@ pub fn launch<'a>(
 
 /// Whether the platform of `machine` runs here, and answers. It gives its signer floor, or else zero.
 pub fn ping(machine: PublicKey, timeout: Duration) -> Result<u32, LaunchError> {
-    let answer = knock(machine.into(), Instant::now() + timeout);
-    answer.map(|(floor, _)| floor).map_err(|error| explain(machine, error))
+    knock(machine.into(), Instant::now() + timeout).map_err(|error| explain(machine, error))
 }
 
 fn explain(machine: PublicKey, error: io::Error) -> LaunchError {
@@ -92,15 +91,14 @@ fn explain(machine: PublicKey, error: io::Error) -> LaunchError {
     }
 }
 
-/// The signer floor, and whether its shims report.
-fn knock(address: PlatformAddress, deadline: Instant) -> io::Result<(u32, bool)> {
+/// Returns the signer floor, or zero if the platform is so crowded that it hangs up.
+fn knock(address: PlatformAddress, deadline: Instant) -> io::Result<u32> {
     let platform = connect(address, deadline)?;
     platform.shutdown(Shutdown::Write)?;
-    let (SignerFloor(floor), []) = match channel::receive(&platform) {
-        Err(why) if channel::is_hang_up(&why) => return Ok((0, false)),
-        answer => answer?,
-    };
-    Ok((floor, matches!(channel::receive(&platform), Ok((ShimsReport, [])))))
+    match channel::receive(&platform) {
+        Err(why) if channel::is_hang_up(&why) => Ok(0),
+        answer => answer.map(|(SignerFloor(floor), [])| floor),
+    }
 }
 
 fn ask(
@@ -112,7 +110,7 @@ fn ask(
 ) -> io::Result<Result<Running, LaunchError>> {
     // Files that wait in a stopped platform's queue stay open, and whoever reads our output would
     // wait for its end. So first see that the platform runs.
-    let (_, shim_reports) = knock(address, deadline)?;
+    knock(address, deadline)?;
     let platform = connect(address, deadline)?;
     channel::send(&platform, request, files)?;
     FurtherFile::send_all(&platform, further)?;
@@ -122,14 +120,7 @@ fn ask(
     };
     let (ProcessHandle, [handle]) = channel::receive(&platform)?;
     platform.set_read_timeout(Some(EXIT_STATUS_TIMEOUT))?;
-    Ok(Ok(Running {
-        pid,
-        handle,
-        platform,
-        shim_reports,
-        sending: Mutex::default(),
-        end: OnceLock::new(),
-    }))
+    Ok(Ok(Running { pid, handle, platform, sending: Mutex::default(), end: OnceLock::new() }))
 }
 
 /// Past the deadline, this and each use of the socket fail with [`ErrorKind::WouldBlock`].
@@ -153,7 +144,6 @@ pub struct Running {
     pid: u32,
     handle: OwnedFd,
     platform: UnixStream,
-    shim_reports: bool,
     /// A message takes two writes, and a shim ends its enclave at one that it cannot read.
     sending: Mutex<()>,
     end: OnceLock<EnclaveEnd>,
@@ -194,7 +184,7 @@ impl Running {
 
     /// None if the enclave has ended, or its shim does not say.
     pub fn report(&self) -> Option<LaunchReport> {
-        self.shim_reports.then(|| self.ask_shim(HostWish::Report))?.ok()
+        self.ask_shim(HostWish::Report).ok()
     }
 
     fn ask_shim(&self, wish: HostWish) -> io::Result<LaunchReport> {

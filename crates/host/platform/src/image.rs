@@ -50,7 +50,7 @@ fn contents(mut image: &File) -> io::Result<impl Read> {
     if !metadata.is_file() || metadata.len() > MAX_IMAGE {
         return Err(io::Error::other("an image must be a regular file of at most 1 GiB"));
     }
-    // Up to release 0.3, a host sends again what a platform that stopped had read in part.
+    // An image is read more than once, and its host chooses the offset that it comes with.
     image.rewind()?;
     Ok(image.take(metadata.len()))
 }

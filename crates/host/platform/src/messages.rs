@@ -35,11 +35,11 @@ impl FurtherFile {
     }
 }
 
-/// The answer to an empty request. Platforms up to release 0.3 only hang up.
+/// The answer to an empty request.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SignerFloor(pub u32);
 
-/// Follows [`SignerFloor`]. Up to release 0.4, a shim ends its enclave if the host says anything.
+/// Follows [`SignerFloor`]. A host of release 0.6 asks a shim nothing until it has read this.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ShimsReport;
 
@@ -105,8 +105,7 @@ pub struct ProcessHandle;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Exited(pub i32);
 
-/// Follows [`Exited`]. It is an empty message if the enclave never got its credentials. Release 0.4
-/// sends and reads only that form, and earlier shims only hang up.
+/// Follows [`Exited`]. It is an empty message if the enclave never got its credentials.
 #[derive(Debug, Clone, Copy, Serialize)]
 #[serde(untagged)]
 pub enum LastReport {

@@ -1,6 +1,7 @@
 //! A running mesh of an earlier release's real binaries.
 
-use crate::support::rehearsal::{LOADED, Rehearsal};
+use crate::runbooks::RUNBOOKS;
+use crate::support::rehearsal::{LOADED, Rehearsal, blocks};
 use crate::support::{BINARY, Load, Program, Written, eventually};
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -34,6 +35,11 @@ pub fn rehearse(release: &Path, set_up: &str) -> Rehearsal {
     operator.shell(set_up);
     std::os::unix::fs::symlink(Path::new(BINARY).parent().unwrap(), operator.path("new")).unwrap();
     operator
+}
+
+/// Today's `run` cannot use a platform of release 0.4.
+pub fn upgrade_the_hosts_platform(operator: &mut Rehearsal) {
+    operator.shell(&blocks(RUNBOOKS, "Upgrade the platforms")[0]);
 }
 
 /// The release's `kv`, launched by that release.

@@ -2,7 +2,7 @@
 
 use super::running::{
     SET_UP, assert_says, await_level, binary_of, install, keep_both_releases, level, old_load,
-    recover_with, rehearse, replace_node,
+    recover_with, rehearse, replace_node, upgrade_the_hosts_platform,
 };
 use crate::support::eventually;
 use crate::support::rehearsal::Rehearsal;
@@ -63,6 +63,7 @@ fn the_tools_and_a_new_node_refuse_it_and_it_serves_on_until_it_can_be_upgraded(
     (1..=4).for_each(|seat| replace_node(&mut operator, seat, "today"));
     await_level(&mut operator, 0, LEVEL);
     let written = load.stop_unharmed();
+    upgrade_the_hosts_platform(&mut operator);
     operator.shell("sign_kv 1");
     operator.assert_kept(&written);
 }
@@ -84,6 +85,7 @@ fn a_recovery_takes_its_logs_and_raises_its_level() {
         fi"#;
     recover_with(&mut operator, "main", &[1, 2, 3, 4], plan);
     await_level(&mut operator, 0, LEVEL);
+    upgrade_the_hosts_platform(&mut operator);
     operator.shell("sign_kv 1");
     operator.assert_kept(&written);
 }

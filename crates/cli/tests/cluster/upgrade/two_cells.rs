@@ -2,7 +2,7 @@
 
 use super::running::{
     PAGE, SET_UP, assert_old_programs_kept, assert_says, await_level, binary_of, level, old_load,
-    recover, rehearse,
+    recover, rehearse, upgrade_the_hosts_platform,
 };
 use crate::runbooks::{BALANCE, RUNBOOKS};
 use crate::support::eventually;
@@ -111,6 +111,7 @@ fn two_loaded_cells_of_0_4_are_upgraded_with_no_failed_call_and_then_recovered()
     recover(&mut operator, "second", &[11, 12, 13]);
     recover(&mut operator, "main", &[1, 2, 3]);
     assert_old_programs_kept(&operator, &release, &written);
+    upgrade_the_hosts_platform(&mut operator);
     assert_says(&operator.shell(&format!("sign_kv 1; {BALANCE}")), r#""value":"100""#, 1);
 }
 
