@@ -3,7 +3,8 @@
 //! `cargo run --release -p tallyguard-bench --features rivals --example rivals -- ENGINE MB VALUE_BYTES`
 //!
 //! The engine is `kv`, `sql`, `sqlite` or `redb`. Files go under `TMPDIR`, and every commit is synced. The mesh is
-//! in memory, so that only the storage is timed. Every answer is checked.
+//! in memory, so that only the storage is timed. Every answer is checked. `read` is the first 2 s of reads, from a
+//! cold cache, and `read-on` the next 2 s.
 
 mod engines;
 
@@ -12,9 +13,12 @@ use engines::{Engine, Plain, Redb, SealedKeys, SealedSql};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
+use std::io::Write;
 use std::time::{Duration, Instant};
 
 const BATCH_BYTES: usize = 116_000;
+/// With a sync for each small batch, a B-tree would take many minutes to load 10 GB.
+const LOAD_BATCH_BYTES: usize = 2_000_000;
 const READERS: u64 = 8;
 const READS_AT_ONCE: usize = 32;
 const PHASE: Duration = Duration::from_secs(2);
@@ -54,27 +58,29 @@ fn time(what: &str, work: impl FnOnce(Instant) -> Result<u64>) -> Result<u64> {
     let start = Instant::now();
     let records = work(start)?;
     print!(" {what} {:.0}", records as f64 / start.elapsed().as_secs_f64());
+    std::io::stdout().flush()?;
     Ok(records)
 }
 
 fn run(engine: &impl Engine, count: u64, length: usize) -> Result<()> {
-    let batch = (BATCH_BYTES / length).max(1) as u64;
-    let write = |steps: &mut dyn Iterator<Item = u64>, key: &dyn Fn(u64) -> u64, version| {
-        let mut done = 0;
-        let mut batches = steps.map(|first| {
-            done = count.min(first + batch);
-            Vec::from_iter((first..done).map(key).map(|key| (key, value_of(key, version, length))))
-        });
+    let write = |bytes: usize, goes_on: &dyn Fn() -> bool, key: &dyn Fn(u64) -> u64, version| {
+        let (batch, mut done) = ((bytes / length).max(1) as u64, 0);
+        let mut batches =
+            (0..count).step_by(batch as usize).take_while(|_| goes_on()).map(|first| {
+                done = count.min(first + batch);
+                Vec::from_iter(
+                    (first..done).map(key).map(|key| (key, value_of(key, version, length))),
+                )
+            });
         engine.write(&mut batches).map(|()| done)
     };
-    let (firsts, spread) = (|| (0..count).step_by(batch as usize), |step| step * STRIDE % count);
-    time("load", |_| write(&mut firsts(), &|key| key, 0))?;
-    let updated = time("update", |start| {
-        write(&mut firsts().take_while(|_| start.elapsed() < 2 * PHASE), &spread, 1)
-    })?;
-    time("read", |start| {
+    let spread = |step| step * STRIDE % count;
+    time("load", |_| write(LOAD_BATCH_BYTES, &|| true, &|key| key, 0))?;
+    let updated =
+        time("update", |start| write(BATCH_BYTES, &|| start.elapsed() < 2 * PHASE, &spread, 1))?;
+    let read_from = |start: Instant, first_seed: u64| {
         let read = |seed| {
-            let (mut random, mut done) = (SmallRng::seed_from_u64(seed), 0);
+            let (mut random, mut done) = (SmallRng::seed_from_u64(first_seed + seed), 0);
             let (mut reader, ranks) = (engine.reader()?, Zipf::new(count as f64, 0.99)?);
             // The hot keys are not those that were updated last.
             let step_of = |rank: f64| (rank as u64 - 1) * STRIDE % count;
@@ -93,7 +99,9 @@ fn run(engine: &impl Engine, count: u64, length: usize) -> Result<()> {
             let readers = Vec::from_iter((0..READERS).map(|seed| scope.spawn(move || read(seed))));
             readers.into_iter().map(|it| it.join().expect("a reader failed")).sum()
         })
-    })?;
+    };
+    time("read", |start| read_from(start, 0))?;
+    time("read-on", |start| read_from(start, READERS))?;
     time("scan", |_| {
         let (mut keys, mut newer) = (0..count, 0);
         engine.scan(&mut |value| {
