@@ -686,9 +686,15 @@ impl Log {
         self.is_starting_afresh
     }
 
-    /// Returns whether the failure ends the instance.
-    pub fn disk_failed(&mut self, lane: Lane) -> bool {
-        !matches!(self.task(lane).take(), Some(Task::Repairing))
+    /// Returns whether the failure ends the instance. It `may_wait` if the host may yet give what was lacking.
+    pub fn disk_failed(&mut self, lane: Lane, may_wait: bool, store: &mut Store) -> bool {
+        match (self.task(lane).take(), &mut self.layers) {
+            (Some(Task::SpillPiece), Some(layers)) if may_wait => {
+                layers.rest_the_spill(store);
+                false
+            }
+            (task, _) => !matches!(task, Some(Task::Repairing)),
+        }
     }
 
     /// Returns whether the tip has just become durable, so that it may be advanced to.

@@ -166,7 +166,10 @@ impl ServingStore {
     }
 
     fn finish_task(&mut self, lane: Lane, result: DiskResult, bare: &mut BareInstance) {
-        if result.is_err() && !self.log.disk_failed(lane) {
+        let is_serving = bare.ownership.course == Course::Serve;
+        if let Err(error) = &result
+            && !self.log.disk_failed(lane, is_serving && is_shortage(error), &mut self.store)
+        {
             return;
         }
         let result = result.map_err(Error::disk);

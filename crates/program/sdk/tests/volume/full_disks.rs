@@ -115,6 +115,33 @@ fn a_merge_that_finds_the_disk_full_ends_nothing_and_is_made_later() {
 }
 
 #[test]
+fn nor_does_a_spill_and_no_write_is_lost_meanwhile() {
+    for (offset, is_killed) in [(0, false), (1, false), (1, true)] {
+        let ((mut rig, mut owner), mut content) = (small_disk(offset), Content::new());
+        rig.spills_lack_room_from = Some(offset);
+        // It is refused several times, and writes go on beside it.
+        for key in 0..TABLE_BYTES * 5 / 4 / VALUE_BYTES {
+            set(&mut rig, owner, &[key as u8], Some(&[1; VALUE_BYTES])).unwrap();
+            content.insert(vec![key as u8], vec![1; VALUE_BYTES]);
+        }
+        while rig.overflows < 3 {
+            assert!(rig.step_or_tick());
+        }
+        assert_eq!(rig.content(owner).as_ref(), Ok(&content));
+        if is_killed {
+            rig.kill(owner);
+            owner = rig.boot(0).unwrap();
+        }
+        rig.spills_lack_room_from = None;
+        fill(&mut rig, owner, &mut content);
+        assert!(content.len() * VALUE_BYTES > CAPACITY * 6 / 10, "{}", content.len());
+        rig.kill(owner);
+        let successor = rig.boot(0).unwrap();
+        assert_eq!(rig.content(successor), Ok(content));
+    }
+}
+
+#[test]
 fn a_first_spill_refuses_no_write_in_the_room_that_a_checkpoint_needed() {
     let mut rig = spilling_rig(0);
     let sizes = SegmentSizes { block: 4 << 10, ..SpillLimits::scaled_to(TABLE_BYTES / 4).sizes };

@@ -23,12 +23,14 @@ pub(super) struct SegmentBuild {
     appending: Option<usize>,
     /// An append has been asked for, so there may be a file.
     pub has_begun: bool,
+    pub synced_bytes: usize,
 }
 
 impl SegmentBuild {
     pub fn new(job: SegmentJob, file: FileName, place: BuildPlace) -> Self {
         let (id, job) = (job.id(), Some(Box::new(job)));
-        Self { id, file, place, job, next: None, pieces: 0, appending: None, has_begun: false }
+        let (next, pieces, appending, has_begun, synced_bytes) = Default::default();
+        Self { id, file, place, job, next, pieces, appending, has_begun, synced_bytes }
     }
 
     pub fn next_job(&mut self, is_hurried: bool) -> Option<VolumeJob> {
@@ -69,7 +71,9 @@ impl SegmentBuild {
 
     /// Returns how many bytes that has synced.
     pub fn append_done(&mut self) -> usize {
-        self.appending.take().unwrap_or(0)
+        let bytes = self.appending.take().unwrap_or(0);
+        self.synced_bytes += bytes;
+        bytes
     }
 
     /// The result, once all of the file is synced.

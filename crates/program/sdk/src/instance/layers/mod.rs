@@ -74,6 +74,9 @@ pub(super) struct LayerFiles {
     /// After a step that lacked room or a copy to read.
     is_resting: bool,
     backoff: Backoff,
+    /// The same for the spill, which must not stop the merges that may make its room.
+    spill_rests: bool,
+    spill_backoff: Backoff,
     /// Every run that there is has been asked to merge, for the sake of room.
     has_compacted: bool,
     /// The merge lane's last turn went to the scrub.
@@ -113,6 +116,8 @@ impl LayerFiles {
             may_merge: false,
             is_resting: false,
             backoff: Backoff::default(),
+            spill_rests: false,
+            spill_backoff: Backoff::default(),
             has_compacted: false,
             has_just_checked: false,
             is_spilling: false,
@@ -132,13 +137,16 @@ impl LayerFiles {
     }
 
     pub fn wants_tick(&self) -> bool {
-        self.is_resting || self.listing.has_readers()
+        self.is_resting || self.spill_rests || self.listing.has_readers()
     }
 
     pub fn tick(&mut self, ownership: &Ownership) {
         self.pace.tick();
         if self.is_resting && self.backoff.tick(false, 0) {
             self.is_resting = false;
+        }
+        if self.spill_rests && self.spill_backoff.tick(false, 0) {
+            self.spill_rests = false;
         }
         if ownership.course == Course::Serve {
             self.listing.look_at_readers();
@@ -356,6 +364,14 @@ impl LayerFiles {
         self.is_resting = true;
     }
 
+    /// The logs have all that a spill would write, so one that lacks room loses nothing by trying again later.
+    pub fn rest_the_spill(&mut self, store: &mut Store) {
+        self.pace.forget_spilled(self.spill.as_ref().map_or(0, |build| build.synced_bytes));
+        self.give_up(Lane::Background, store, None);
+        self.room.ask_again();
+        self.spill_rests = true;
+    }
+
     fn next_name(&self, lane: Lane, acked: u64) -> (FileName, BuildPlace) {
         let serial = self.serial;
         (
@@ -374,6 +390,8 @@ impl LayerFiles {
         if lane == Lane::Merge {
             self.listing.note_merge(landed.retired);
             self.backoff = Backoff::default();
+        } else {
+            self.spill_backoff = Backoff::default();
         }
         self.has_compacted &= landed.spilled.is_none();
         self.unwiped.extend(landed.spilled);
@@ -402,7 +420,7 @@ impl LayerFiles {
     pub fn continue_spill(&mut self, keys: &Keys, acked: u64, store: &mut Store) -> Option<DiskOp> {
         self.land(Lane::Background, store);
         let (file, place) = self.next_name(Lane::Background, acked);
-        if self.spill.is_none() {
+        if self.spill.is_none() && !self.spill_rests {
             let job = store.next_spill(keys, file, self.limits.sizes)?;
             self.spill = Some(SegmentBuild::new(job, file, place));
             self.serial = self.serial.wrapping_add(1);

@@ -57,6 +57,11 @@ impl WritePace {
         self.spilled += bytes;
     }
 
+    /// These were part of a segment that has been given up.
+    pub fn forget_spilled(&mut self, bytes: usize) {
+        self.spilled = self.spilled.saturating_sub(bytes);
+    }
+
     /// Half a table may be logged beside a spill at once, and the other half as the spill goes on.
     pub fn spill_allows(&self, table_bytes: usize) -> bool {
         let share = (self.spilled as f64 / self.to_spill.max(1) as f64).min(1.0);

@@ -94,6 +94,8 @@ pub struct Rig {
     /// What the files of a disk may take. An append fails past it.
     pub capacity: Option<usize>,
     pub merges_lack_room: bool,
+    /// Appends to a spill's segments find the disk full from this offset on.
+    pub spills_lack_room_from: Option<u64>,
     /// How many appends have been asked for, and how many found no room.
     pub appends: usize,
     pub overflows: usize,
@@ -129,6 +131,7 @@ impl Rig {
             keys: 6,
             capacity: None,
             merges_lack_room: false,
+            spills_lack_room_from: None,
             appends: 0,
             overflows: 0,
             terse_replies: false,
@@ -244,10 +247,12 @@ impl Rig {
             }
             Event::Job(job) => program.instance.job_done(job.run(&disk.visible)),
             Event::Write(lane, op) => {
-                if let DiskOp::Append { bytes, .. } = &op {
+                if let DiskOp::Append { file, offset, bytes, .. } = &op {
                     self.appends += 1;
+                    let is_spill = lane == Lane::Background && file.is_segment();
                     if self.capacity.is_some_and(|it| disk.used() + bytes.len() > it)
                         || self.merges_lack_room && lane == Lane::Merge
+                        || is_spill && self.spills_lack_room_from.is_some_and(|it| it <= *offset)
                     {
                         self.overflows += 1;
                         return program
