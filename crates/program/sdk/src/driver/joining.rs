@@ -14,6 +14,7 @@ use crate::store::Store;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock, PoisonError, RwLock};
+use tallyguard_protocol::planted::Bug;
 
 #[derive(Default)]
 pub(super) struct ReadOffer {
@@ -61,7 +62,7 @@ impl ReadOffer {
 
     /// It waits for the reads that are looking at the snapshot, which is then no longer shared.
     pub fn withdraw(&self, state: &mut DriverState) {
-        if state.offer.ticket.take().is_some() {
+        if !Bug::OfferOutlivesAWrite.is_planted() && state.offer.ticket.take().is_some() {
             let _dropped_after_the_guard =
                 self.offered.write().unwrap_or_else(PoisonError::into_inner).take();
         }
@@ -145,6 +146,9 @@ impl Driver {
         };
         let (marks, mut ticket) = (offer.marks(), read.ticket);
         (ticket.serial, ticket.seat) = (marks.next_serial, read.seats.fetch_add(1, SeqCst));
+        if Bug::JoinedReadSharesARequest.is_planted() {
+            ticket.serial = read.ticket.serial;
+        }
         let end = ticket.serial.saturating_add(1);
         let is_first =
             offer.wanted_end.load(SeqCst) < end && offer.wanted_end.fetch_max(end, SeqCst) < end;

@@ -19,6 +19,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use tallyguard_layout::{Damage, FileName, Listed};
+use tallyguard_protocol::planted::Bug;
 
 /// Clones are cheap, and keep their segments from being removed. The default has never spilled.
 #[derive(Clone, Default)]
@@ -228,7 +229,9 @@ impl Runs {
         let has_spilled = spill.is_some() && is_done;
         if let Some(spill) = spill {
             spill.next_key = rests.pop().flatten().unwrap_or_default();
-            list.contents = ContentsId::default();
+            if !Bug::AnswerOutlivesASpill.is_planted() {
+                list.contents = ContentsId::default();
+            }
         }
         if is_done {
             list.end(job)

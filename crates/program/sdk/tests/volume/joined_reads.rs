@@ -1,5 +1,7 @@
 //! Reads that take the snapshot of an earlier read, and not the volume's lock.
 
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::task::Waker;
@@ -69,6 +71,14 @@ fn an_answer_that_the_mesh_gave_before_a_read_began_does_not_confirm_it() {
 }
 
 #[test]
+#[cfg(debug_assertions)]
+fn that_test_catches_a_read_that_shares_the_request_of_the_one_that_it_joins() {
+    let test = an_answer_that_the_mesh_gave_before_a_read_began_does_not_confirm_it;
+    let bug = tallyguard_protocol::planted::Bug::JoinedReadSharesARequest;
+    assert!(bug.plant(|| std::panic::catch_unwind(test)).is_err());
+}
+
+#[test]
 fn a_burst_of_reads_shares_one_request_after_the_first() {
     let (_mesh, _disk, held, volume) = held_volume();
     for _ in 0..2 {
@@ -126,4 +136,44 @@ fn no_reader_misses_a_write_that_had_been_made_or_outlives_a_takeover() {
         has_successor.store(true, SeqCst);
     });
     assert_eq!(volume.get([0]).wait(), Err(Error::Fenced));
+}
+
+/// No call is waited for before the next is made, so most gets join a snapshot or find a cached answer.
+fn check_gets_against_a_map(seed: u64) {
+    let (mesh, mut random) = (MemoryMesh::new(0), StdRng::seed_from_u64(seed));
+    let (timeout, spills) = (Duration::from_secs(600), SpillLimits::scaled_to(8 << 10));
+    let options = Options { timeout, spills, cache_bytes: 1 << 20, ..Options::default() };
+    let volume =
+        blocking::Volume::open(mesh.launch("v"), MemoryDisk::default(), mesh.link(), options);
+    let (volume, mut model) = (volume.unwrap().pipelined().clone(), [const { None }; 60]);
+    for round in 0..60_u8 {
+        let (mut gets, mut writes) = (Vec::new(), Vec::new());
+        for step in 0..50 {
+            let key = random.random_range(0..60_u8);
+            let value = &mut model[usize::from(key)];
+            if random.random_ratio(1, 4) {
+                *value = random.random_ratio(4, 5).then(|| [round, step].repeat(200));
+                writes.push(
+                    value.as_ref().map_or_else(|| volume.delete([key]), |it| volume.put([key], it)),
+                );
+            }
+            gets.push((volume.get([key]), value.clone()));
+        }
+        writes.into_iter().for_each(|write| _ = write.wait().unwrap());
+        assert!(gets.into_iter().all(|(get, value)| get.wait().unwrap() == value), "a stale value");
+    }
+}
+
+#[test]
+fn gets_between_writes_agree_with_a_map() {
+    (0..3).for_each(check_gets_against_a_map);
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn that_model_catches_a_read_that_joins_a_snapshot_from_before_a_write() {
+    // Other threads do not have the bug, and may withdraw the snapshot first.
+    let is_caught = |seed| std::panic::catch_unwind(|| check_gets_against_a_map(seed)).is_err();
+    let bug = tallyguard_protocol::planted::Bug::OfferOutlivesAWrite;
+    assert!(bug.plant(|| (0..100).any(is_caught)));
 }
