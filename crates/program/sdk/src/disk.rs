@@ -190,7 +190,10 @@ pub enum News {
     /// A sound file has taken the place of this damaged segment.
     SegmentIsSound(FileName),
     /// The boot did not hash the segments, and that has now been done.
-    Scrubbed,
+    Scrubbed {
+        /// No segment is known to be damaged.
+        are_sound: bool,
+    },
     /// The instance has ended, well or badly, and asks for nothing more.
     Ended,
 }
@@ -244,7 +247,7 @@ pub enum DiskReply {
 }
 
 /// How a [`DiskOp`] ended. An error ends the instance, unless it is from [`DiskOp::Repair`], or says
-/// that a healing or a merge lacks room, a descriptor or a permission.
+/// that a healing, a spill or a merge lacks room, a descriptor or a permission.
 pub type DiskResult = io::Result<DiskReply>;
 
 pub(crate) fn is_full(error: &io::Error) -> bool {

@@ -89,7 +89,12 @@ impl SegmentFiles {
                 stored >> 20,
                 spare >> 20
             )),
-            News::Scrubbed => tell_host("the scrub has read every segment that the boot did not"),
+            News::Scrubbed { are_sound: true } => tell_host(
+                "the scrub has read every segment that the boot did not, and all are sound",
+            ),
+            News::Scrubbed { are_sound: false } => {
+                tell_host("warning: the scrub has ended, and not all segments are sound")
+            }
             _ => {}
         }
     }

@@ -14,7 +14,7 @@ fn flip(rig: &mut Rig, disk: usize, file: FileName) {
 fn news_of_segments(rig: &mut Rig, program: usize) -> Vec<News> {
     rig.rest();
     let is_wanted = |it: &News| {
-        matches!(it, News::SegmentIsDamaged(_) | News::SegmentIsSound(_) | News::Scrubbed)
+        matches!(it, News::SegmentIsDamaged(_) | News::SegmentIsSound(_) | News::Scrubbed { .. })
     };
     std::iter::from_fn(|| rig.instance(program).next_news()).filter(is_wanted).collect()
 }
@@ -67,7 +67,10 @@ fn a_launch_that_checks_later_boots_on_damage_which_its_scrub_then_reports() {
     assert_eq!(rig.finish_boot(verifier).map_err(|it| it.code()), Err(Code::Corrupt));
     let owner = rig.boot(0).unwrap();
     let news = news_of_segments(&mut rig, owner);
-    assert!(news.contains(&News::SegmentIsDamaged(file)) && news.contains(&News::Scrubbed));
+    assert!(
+        news.contains(&News::SegmentIsDamaged(file))
+            && news.contains(&News::Scrubbed { are_sound: false })
+    );
     assert_eq!(news.len(), 2);
     assert_eq!(rig.content(owner).map_err(|it| it.code()), Err(Code::Corrupt));
 

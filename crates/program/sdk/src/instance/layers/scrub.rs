@@ -75,7 +75,7 @@ impl SegmentScrub {
                 Some(next) => self.due.push_back((SegmentDepth::Hash, vec![next])),
                 None => {
                     self.unread = None;
-                    self.news.push_back(News::Scrubbed);
+                    self.news.push_back(News::Scrubbed { are_sound: self.damaged.is_empty() });
                 }
             }
         }
