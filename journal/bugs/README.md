@@ -98,7 +98,8 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z211](Z211-a-full-volume-under-a-quota-could-not-boot.md) | A full volume under a quota could not boot. | fixed | `the_room_under_a_quota_is_the_same_whether_or_not_the_reserve_fits` |
 | [Z290](Z290-a-proxy-stayed-with-a-silent-owner.md) | A proxy stayed with an owner that was frozen or cut off, though a standby had taken over. | fixed | `a_proxy_leaves_a_silent_owner_for_its_successor_on_another_host` |
 | [Z291](Z291-a-promoted-standby-does-not-wait-for-its-mirror.md) | A promoted standby on a mirror fences the owner, and is then refused. | fixed | `a_promoted_standby_on_a_mirror_boots_or_fences_nobody` |
-| [Z292](Z292-a-spill-can-fail-when-another-fills-the-disk.md) | A spill can end its instance when another program fills the disk. | partly fixed | |
+| [Z292](Z292-a-spill-can-fail-when-another-fills-the-disk.md) | A spill can end its instance when another program fills the disk. | fixed | `nor_does_a_spill_and_no_write_is_lost_meanwhile` |
+| [Z340](Z340-a-hung-read-outlasted-its-timeout.md) | A call whose read of a segment hung outlasted its timeout. | fixed | `every_call_whose_read_hangs_ends_as_unavailable_and_the_volume_goes_on` |
 | [Z293](Z293-a-repeated-log-proved-no-ack.md) | After deletions on a full disk, a recovery that lost them went unnoticed. | fixed | `a_recovery_that_loses_such_launches_revives_no_key` |
 | [Z66](Z66-a-copy-at-a-running-nodes-path.md) | A copy at a running node's data path is an old disk. | fixed | `a_recovery_does_not_take_the_copy_that_a_running_node_was_given_for_its_log` |
 | [Z67](Z67-a-copy-of-a-log-of-0.6-resumes.md) | A copy of a log of 0.6 resumes. | documented limit | `limit_a_copy_of_a_log_of_0_6_resumes_and_a_recovery_from_the_original_loses_writes` |

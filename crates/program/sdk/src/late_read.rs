@@ -19,8 +19,13 @@ pub(crate) type CallProgress = Arc<ReadProgress<Result<Ticket, Error>>>;
 
 pub(crate) struct LateRead<T> {
     pub progress: CallProgress,
-    result: Arc<Mutex<Option<Result<T, Error>>>>,
+    result: Arc<Mutex<Option<LateResult<T>>>>,
 }
+
+type LateResult<T> = Result<ResultMaker<T>, Error>;
+
+/// It is run when the caller takes the result, so results that wait for their callers can share their bytes.
+pub(crate) type ResultMaker<T> = Box<dyn FnOnce() -> T + Send>;
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
@@ -56,7 +61,7 @@ impl<T: Send + 'static> LateRead<T> {
     #[allow(clippy::type_complexity, reason = "an `impl` type can have no alias")]
     pub fn new(
         ticket: Ticket,
-    ) -> (Self, impl FnOnce(&Arc<Driver>, Result<T, Error>) -> LookupEnd + Send) {
+    ) -> (Self, impl FnOnce(&Arc<Driver>, LateResult<T>) -> LookupEnd + Send) {
         let (progress, result) = (ReadProgress::new(), Arc::new(Mutex::new(None)));
         let (shared, slot) = (progress.clone(), result.clone());
         let finish = move |driver: &Arc<Driver>, read| {
@@ -76,7 +81,7 @@ impl<T: Send + 'static> LateRead<T> {
     ) -> Self {
         let ((late, finish), own) = (Self::new(ticket), driver.clone());
         driver.read_on_pool(move || {
-            let end = finish(&own, read(&own));
+            let end = finish(&own, read(&own).map(|result| Box::new(|| result) as _));
             drop(own);
             end();
         });
@@ -87,6 +92,6 @@ impl<T: Send + 'static> LateRead<T> {
 impl<T> LateRead<T> {
     /// None until the read has ended.
     pub fn take(&self) -> Option<Result<T, Error>> {
-        lock(&self.result).take()
+        lock(&self.result).take().map(|read| read.map(|make| make()))
     }
 }

@@ -1,13 +1,18 @@
 //! The reads that have no closure: gets and scans. So they can wait for the disk on another thread.
 
 use crate::driver::{Driver, MissedLookup};
-use crate::late_read::LateRead;
+use crate::instance::Ticket;
+use crate::late_read::{LateRead, ResultMaker};
 use crate::limits::{self, MAX_BORROWED, MAX_PAGE};
-use crate::segment::SortedPage;
+use crate::segment::{Runs, SortedPage};
 use crate::store::Store;
 use crate::wiped::Wiped;
 use crate::{Error, KeyRange, Pairs, Pending, ScanPage, View};
 use std::sync::Arc;
+use std::time::Instant;
+
+/// A longer value is copied only when its caller takes it. Until then, gets share it with the cache and each other.
+const MOST_BYTES_COPIED_AT_ONCE: usize = 16 << 10;
 
 /// Where a call waits for a block that is not in the cache.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -21,6 +26,21 @@ fn copy_value(found: Option<SortedPage>) -> Option<Vec<u8>> {
     found?.first()?.value.map(<[u8]>::to_vec)
 }
 
+fn copy_later(found: Option<SortedPage>) -> ResultMaker<Option<Vec<u8>>> {
+    Box::new(|| copy_value(found))
+}
+
+fn is_long(value: Option<&[u8]>) -> bool {
+    value.is_some_and(|value| value.len() > MOST_BYTES_COPIED_AT_ONCE)
+}
+
+/// What memory knows of a key.
+enum FirstLook {
+    Copied(Option<Vec<u8>>),
+    Shared(Option<SortedPage>),
+    Beneath(Runs),
+}
+
 impl Driver {
     pub(crate) fn get(
         self: &Arc<Self>,
@@ -29,13 +49,19 @@ impl Driver {
     ) -> Pending<Option<Vec<u8>>> {
         // A snapshot of the table would make each write meanwhile copy a part of it.
         let look = |store: &Store| match store.peek(key) {
-            Some(value) => Ok(value.map(<[u8]>::to_vec)),
-            None => Err(store.runs().clone()),
+            Some(value) if is_long(value) && store.runs().is_layered() => {
+                FirstLook::Shared(store.find_in_tables(key))
+            }
+            Some(value) => FirstLook::Copied(value.map(<[u8]>::to_vec)),
+            None => FirstLook::Beneath(store.runs().clone()),
         };
         let taken = limits::check_entry(key, None).and_then(|()| self.take_read(look));
         let (runs, ticket) = match taken {
-            Ok((Err(runs), ticket)) => (runs, ticket),
-            Ok((Ok(value), ticket)) => return Pending::read(self, Ok((Ok(value), ticket))),
+            Ok((FirstLook::Beneath(runs), ticket)) => (runs, ticket),
+            Ok((FirstLook::Shared(found), ticket)) => return self.answer_with(found, ticket),
+            Ok((FirstLook::Copied(value), ticket)) => {
+                return Pending::read(self, Ok((Ok(value), ticket)));
+            }
             Err(error) => return Pending::read(self, Err(error)),
         };
         if thread == MissThread::Callers {
@@ -43,16 +69,30 @@ impl Driver {
             return Pending::read(self, self.confirming(found, ticket));
         }
         if let Ok(found) = runs.find(self.reader_of(&runs).without_waiting(), key) {
-            return Pending::read(self, Ok((Ok(copy_value(found)), ticket)));
+            return self.answer_with(found, ticket);
         }
         let (late, finish) = LateRead::new(ticket);
         self.look_up_later(MissedLookup {
             runs,
             key: Wiped(key.to_vec()),
+            since: Instant::now(),
             finish: Box::new(|driver, found| {
-                finish(driver, found.map(copy_value).map_err(Error::from))
+                finish(driver, found.map(copy_later).map_err(Error::from))
             }),
         });
+        Pending::late(self, ticket, late)
+    }
+
+    fn answer_with(
+        self: &Arc<Self>,
+        found: Option<SortedPage>,
+        ticket: Ticket,
+    ) -> Pending<Option<Vec<u8>>> {
+        if !is_long(found.as_ref().and_then(|page| page.first()?.value)) {
+            return Pending::read(self, Ok((Ok(copy_value(found)), ticket)));
+        }
+        let (late, finish) = LateRead::new(ticket);
+        finish(self, Ok(copy_later(found)))();
         Pending::late(self, ticket, late)
     }
 
@@ -107,8 +147,10 @@ impl Driver {
             drop(store);
             return Pending::read(self, Ok((Ok(shared(page)), ticket)));
         }
+        let since = Instant::now();
         let read = move |driver: &Arc<Self>| {
-            layered(&View::new(&store, driver.reader_of(store.runs())), range)
+            let reader = driver.reader_within(store.runs(), driver.patience_after(since));
+            layered(&View::new(&store, reader), range)
         };
         match thread {
             MissThread::Callers => Pending::read(self, self.confirming(read(self), ticket)),

@@ -7,6 +7,7 @@ use crate::wiped::Wiped;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Instant;
 
 /// For this many keys, the caller reads the blocks that are at hand. That takes less time than to wake a thread for
 /// each, and under a millisecond in all.
@@ -29,7 +30,7 @@ impl Prefetch {
                 (ReadProgress::new(), store.runs().clone(), Wiped(key.into()));
             let shared = progress.clone();
             let finish = Box::new(|_: &_, _| shared.ending(()));
-            driver.look_up_later(MissedLookup { runs, key, finish });
+            driver.look_up_later(MissedLookup { runs, key, since: Instant::now(), finish });
             progress
         };
         let misses = (0..).zip(keys).filter(|(at, key)| {

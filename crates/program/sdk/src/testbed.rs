@@ -120,6 +120,10 @@ impl Disk for MemoryDisk {
     ) -> io::Result<Vec<u8>> {
         self.files().read_block(file, offset, length, hash)
     }
+
+    fn never_hangs(&self) -> bool {
+        true
+    }
 }
 
 /// One cell, with no replicas and no consensus.

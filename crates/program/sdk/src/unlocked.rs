@@ -11,6 +11,7 @@ use crate::segment::SortedPage;
 use crate::store::Store;
 use crate::{Error, KeyCursor, KeyRange, ScanPage, limits};
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 /// What the body of [`Volume::transact_unlocked`](crate::Volume::transact_unlocked) works on.
 /// It sees its own writes. Once a read has failed, so does the transaction, whatever the body returns.
@@ -24,6 +25,7 @@ pub struct UnlockedTransaction<'a> {
     read: Option<Box<LentEntries>>,
     own: Option<Box<LentEntries>>,
     failure: OnceLock<Error>,
+    patience: Duration,
     _turn: HeldTurn<'a>,
 }
 
@@ -36,9 +38,20 @@ fn snapshot<'s>(held: &'s mut Option<Store>, driver: &Driver) -> Result<&'s Stor
 
 impl<'a> UnlockedTransaction<'a> {
     pub(crate) fn begin(driver: &'a Arc<Driver>) -> Result<Self, Error> {
-        let _turn = driver.take_turn()?;
+        let (since, _turn) = (Instant::now(), driver.take_turn()?);
+        let patience = driver.patience_after(since);
         let (store, changes, read, own, failure) = Default::default();
-        Ok(Self { driver, store, changes, has_dropped_refusal: false, read, own, failure, _turn })
+        Ok(Self {
+            driver,
+            store,
+            changes,
+            has_dropped_refusal: false,
+            read,
+            own,
+            failure,
+            patience,
+            _turn,
+        })
     }
 
     /// The value of `key`, if it has one. Its bytes stay where they are until the body returns.
@@ -58,7 +71,8 @@ impl<'a> UnlockedTransaction<'a> {
                 if let Some(value) = store.peek(key) {
                     return Ok(value);
                 }
-                let found = store.runs().find(self.driver.reader_of(store.runs()), key);
+                let found =
+                    store.runs().find(self.driver.reader_within(store.runs(), self.patience), key);
                 block = found.map_err(Error::from).map_err(noted)?;
                 (block.as_ref().and_then(SortedPage::first).and_then(|it| it.value), &mut self.read)
             }
@@ -92,7 +106,7 @@ impl<'a> UnlockedTransaction<'a> {
     /// Its own, and the error that has ended the instance.
     pub fn scan_page(&mut self, range: KeyRange, limit: usize) -> Result<ScanPage, Error> {
         let store = snapshot(&mut self.store, self.driver)?;
-        let reader = self.driver.reader_of(store.runs());
+        let reader = self.driver.reader_within(store.runs(), self.patience);
         let cursor = KeyCursor::new((store, &self.changes), range.clone(), reader, &self.failure);
         ScanPage::copy_first(cursor, range, limit)
     }

@@ -77,6 +77,14 @@ impl Disk for Slowed {
     ) -> std::io::Result<Vec<u8>> {
         self.disk.read_block(file, offset, length, hash)
     }
+
+    fn block_at_hand(&self, file: FileName, offset: u32, length: u32) -> Option<Vec<u8>> {
+        self.disk.block_at_hand(file, offset, length)
+    }
+
+    fn never_hangs(&self) -> bool {
+        self.disk.never_hangs()
+    }
 }
 
 #[derive(Clone, Copy)]

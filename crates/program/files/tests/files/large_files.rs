@@ -29,6 +29,10 @@ impl Disk for CountingDisk {
         }
         self.0.read_block(file, at, length, hash)
     }
+
+    fn block_at_hand(&self, file: FileName, at: u32, length: u32) -> Option<Vec<u8>> {
+        self.read_block(file, at, length, Hash([0; 32])).ok()
+    }
 }
 
 fn boot(Site { mesh, disk }: &Site, room: u64) -> (FileSystem, Arc<AtomicUsize>) {

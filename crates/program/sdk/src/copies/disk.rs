@@ -221,6 +221,10 @@ impl Disk for CopiesDisk {
         }
     }
 
+    fn never_hangs(&self) -> bool {
+        true
+    }
+
     fn can_read_together(&self) -> bool {
         true
     }

@@ -82,6 +82,12 @@ pub trait Disk: Send + Sync + 'static {
         None
     }
 
+    /// Whether [`Self::read_block`] always ends within the volume's timeout. If not, a call has another thread read
+    /// each block that is not at hand, so that it can stop waiting.
+    fn never_hangs(&self) -> bool {
+        false
+    }
+
     /// Whether it has [`Self::read_together`], which then costs less than a thread for each block.
     #[doc(hidden)]
     fn can_read_together(&self) -> bool {

@@ -10,6 +10,7 @@ use crate::wiped::Wiped;
 use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Instant;
 use tallyguard_protocol::ids::Hash;
 
 const MOST_THREADS: usize = 4;
@@ -24,6 +25,7 @@ pub(crate) type LookupEnd = Box<dyn FnOnce() + Send>;
 pub(crate) struct MissedLookup {
     pub runs: Runs,
     pub key: Wiped,
+    pub since: Instant,
     #[allow(clippy::type_complexity)]
     pub finish: Box<dyn FnOnce(&Arc<Driver>, FoundEntry) -> LookupEnd + Send>,
 }
@@ -83,10 +85,11 @@ impl Driver {
         }
     }
 
-    fn look_up_alone(self: &Arc<Self>, MissedLookup { runs, key, finish }: MissedLookup) {
+    fn look_up_alone(self: &Arc<Self>, MissedLookup { runs, key, since, finish }: MissedLookup) {
         let driver = self.clone();
         self.read_on_pool(move || {
-            let end = finish(&driver, runs.find(driver.reader_of(&runs), &key));
+            let reader = driver.reader_within(&runs, driver.patience_after(since));
+            let end = finish(&driver, runs.find(reader, &key));
             drop((driver, runs));
             end();
         });

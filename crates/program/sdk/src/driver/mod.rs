@@ -35,7 +35,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 use tallyguard_enclave::{DefaultPlatform, Platform};
 use tallyguard_protocol::cell::CellRef;
 use tallyguard_protocol::envelope::{DISK_STALLS, Envelope, Kind};
@@ -58,9 +58,10 @@ pub(crate) struct Driver {
     offer: ReadOffer,
     read_aids: OnceLock<Box<ReadAids>>,
     cache_bytes: usize,
+    timeout: Duration,
     pub may_spill: bool,
     /// None if the program keeps its own files.
-    disk: Option<Box<dyn Disk>>,
+    disk: Option<Arc<dyn Disk>>,
     /// None only while this is dropped.
     link: Option<Box<dyn Link>>,
     job_threads: JobThreads,
@@ -126,7 +127,7 @@ impl Driver {
         purpose: Purpose,
     ) -> Result<Arc<Self>, Error> {
         let instance = Instance::new(Launch::new(&credentials, purpose)?, options);
-        Self::join(instance, credentials, Some(Box::new(disk)), link, options)
+        Self::join(instance, credentials, Some(Arc::new(disk)), link, options)
     }
 
     /// Starts to boot a volume whose program keeps its own files.
@@ -148,9 +149,9 @@ impl Driver {
     fn join(
         instance: Instance,
         credentials: Credentials,
-        disk: Option<Box<dyn Disk>>,
+        disk: Option<Arc<dyn Disk>>,
         mut link: impl Link,
-        Options { cache_bytes, spills, .. }: Options,
+        Options { cache_bytes, spills, timeout, .. }: Options,
     ) -> Result<Arc<Self>, Error> {
         check_process()?;
         DefaultPlatform::report_opening();
@@ -180,6 +181,7 @@ impl Driver {
                 offer: ReadOffer::default(),
                 read_aids,
                 cache_bytes,
+                timeout,
                 may_spill: spills.first_bytes <= MAX_LIVE,
                 has_dropped_write,
                 epoch: AtomicU64::new(0),

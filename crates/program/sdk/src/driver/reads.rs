@@ -1,5 +1,6 @@
 //! Reading a large volume: a call takes a snapshot under the lock, and reads the disk outside it.
 
+use super::blocks::DiskReaders;
 use super::misses::MissQueue;
 use super::pool::ReadPool;
 use super::{Driver, DriverState};
@@ -7,9 +8,10 @@ use crate::instance::{CallKind, Ticket};
 use crate::segment::{BlockCache, Runs, SegmentReader};
 use crate::store::Store;
 use crate::transaction::Transaction;
-use crate::{Error, View};
+use crate::{Error, Stall, View};
 use std::cell::Cell;
 use std::sync::{Arc, PoisonError, RwLock, Weak};
+use std::time::{Duration, Instant};
 
 thread_local! {
     /// The address of the driver whose closure this thread runs outside the lock, or 0.
@@ -20,6 +22,7 @@ thread_local! {
 pub(super) struct ReadAids {
     cache: BlockCache,
     pool: ReadPool,
+    pub disk: DiskReaders,
     pub misses: MissQueue,
 }
 
@@ -51,6 +54,7 @@ impl Driver {
         let new = || ReadAids {
             cache: BlockCache::new(self.cache_bytes),
             pool: ReadPool::default(),
+            disk: DiskReaders::default(),
             misses: MissQueue::default(),
         };
         self.read_aids.get_or_init(|| Box::new(new()))
@@ -58,8 +62,17 @@ impl Driver {
 
     /// It may block, so it must not be used under the lock.
     pub(crate) fn reader_of<'a>(self: &'a Arc<Self>, runs: &Runs) -> SegmentReader<'a> {
+        self.reader_within(runs, self.timeout)
+    }
+
+    /// The same, for a call that has stood in line. See [`Self::patience_after`].
+    pub(crate) fn reader_within<'a>(
+        self: &'a Arc<Self>,
+        runs: &Runs,
+        patience: Duration,
+    ) -> SegmentReader<'a> {
         let cache = runs.is_layered().then(|| &self.aids().cache);
-        SegmentReader { source: self, cache, may_wait: true }
+        SegmentReader { source: self, cache, patience: Some(patience) }
     }
 
     pub(crate) fn read_on_pool(&self, task: impl FnOnce() + Send + 'static) {
@@ -81,13 +94,14 @@ impl Driver {
     }
 
     /// A successor removes files, so a failed read counts only if the mesh confirms this instance after it.
+    /// A stalled disk says nothing of the files, and may hold up that confirmation for another timeout.
     pub(crate) fn confirming<T>(
         self: &Arc<Self>,
         result: Result<T, Error>,
         taken: Ticket,
     ) -> TakenCall<T> {
         match result {
-            Ok(_) => Ok((result, taken)),
+            Ok(_) | Err(Error::Unavailable(Stall::DiskStalled)) => Ok((result, taken)),
             Err(_) => Ok((result, self.step(|state| state.instance.take_call(CallKind::Read))?)),
         }
     }
@@ -135,9 +149,11 @@ impl Driver {
                 return Ok(taken);
             }
         }
-        let (body, _turn) = (body.expect("it has not run"), self.take_turn()?);
+        let (body, since, _turn) =
+            (body.expect("it has not run"), Instant::now(), self.take_turn()?);
         let store = self.lock()?.instance.store_to_change()?.clone();
-        let ran = self.as_body(|| Transaction::run(&store, self.reader_of(store.runs()), body));
+        let reader = self.reader_within(store.runs(), self.patience_after(since));
+        let ran = self.as_body(|| Transaction::run(&store, reader, body));
         // A write would have to copy each page that is still shared.
         drop(store);
         self.step(|state| state.instance.commit(ran))

@@ -3,6 +3,7 @@
 use crate::FileName;
 use crate::disk::lacks_a_descriptor;
 use foldhash::{HashMap, HashSet};
+use nix::sys::statfs::{TMPFS_MAGIC, fstatfs};
 use rustix::io::{ReadWriteFlags, preadv2};
 use rustix::process::{Resource, getrlimit};
 use std::fs::File;
@@ -16,25 +17,31 @@ const SHARES_OF_DESCRIPTORS: u64 = 4;
 
 #[derive(Default)]
 pub(super) struct OpenSegments {
-    files: RwLock<HashMap<FileName, Arc<File>>>,
+    files: RwLock<HashMap<FileName, Arc<OpenSegment>>>,
     /// These are opened for each read, so that a sound file counts as soon as it has taken the name.
     damaged: Mutex<HashSet<FileName>>,
+}
+
+struct OpenSegment {
+    file: File,
+    /// With these a read waits for no disk. A `tmpfs` has none, and refuses `NOWAIT`.
+    at_once: ReadWriteFlags,
 }
 
 impl OpenSegments {
     pub fn read(&self, dir: &Dir, name: FileName, offset: u32, length: u32) -> io::Result<Vec<u8>> {
         let open = self.files.read().expect("no disk operation panics").get(&name).cloned();
-        let file = open.map_or_else(|| self.open(dir, name), Ok)?;
+        let open = open.map_or_else(|| self.open(dir, name), Ok)?;
         let mut bytes = vec![0; length as usize];
-        file.read_exact_at(&mut bytes, offset.into()).map(|()| bytes)
+        open.file.read_exact_at(&mut bytes, offset.into()).map(|()| bytes)
     }
 
     /// None if the kernel would have to wait, or its file system cannot tell. To open a file may wait too.
     pub fn read_from_memory(&self, name: FileName, offset: u32, length: u32) -> Option<Vec<u8>> {
-        let file = self.files.try_read().ok()?.get(&name)?.clone();
+        let open = self.files.try_read().ok()?.get(&name)?.clone();
         let mut bytes = vec![0; length as usize];
         let into = &mut [IoSliceMut::new(&mut bytes)];
-        let read = preadv2(&file, into, offset.into(), ReadWriteFlags::NOWAIT).ok()?;
+        let read = preadv2(&open.file, into, offset.into(), open.at_once).ok()?;
         (read == bytes.len()).then_some(bytes)
     }
 
@@ -58,7 +65,7 @@ impl OpenSegments {
     }
 
     /// It opens under the lock, so that no file which has just been removed stays open.
-    fn open(&self, dir: &Dir, name: FileName) -> io::Result<Arc<File>> {
+    fn open(&self, dir: &Dir, name: FileName) -> io::Result<Arc<OpenSegment>> {
         let most = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / SHARES_OF_DESCRIPTORS;
         let mut files = self.files();
         if let Some(&any) = files.keys().next().filter(|_| files.len() as u64 >= most) {
@@ -70,15 +77,17 @@ impl OpenSegments {
                 dir.open(&name.to_string())
             }
             opened => opened,
-        };
-        let file = Arc::new(file?);
+        }?;
+        let is_in_memory = fstatfs(&file).is_ok_and(|it| it.filesystem_type() == TMPFS_MAGIC);
+        let at_once = if is_in_memory { ReadWriteFlags::empty() } else { ReadWriteFlags::NOWAIT };
+        let file = Arc::new(OpenSegment { file, at_once });
         if !self.damaged().contains(&name) {
             files.insert(name, file.clone());
         }
         Ok(file)
     }
 
-    fn files(&self) -> RwLockWriteGuard<'_, HashMap<FileName, Arc<File>>> {
+    fn files(&self) -> RwLockWriteGuard<'_, HashMap<FileName, Arc<OpenSegment>>> {
         self.files.write().expect("no disk operation panics")
     }
 }

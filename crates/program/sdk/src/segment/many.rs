@@ -126,8 +126,7 @@ fn read_all(
         let now;
         (now, reads) = reads.split_at(reads.iter().take_while(has_room).count());
         let addresses = now.iter().map(|(at, trails)| trails[0].segment.address_of(*at));
-        let mut stored =
-            reader.source.read_blocks(&addresses.collect::<Result<Vec<_>, _>>()?).into_iter();
+        let mut stored = reader.fetch_all(&addresses.collect::<Result<Vec<_>, _>>()?).into_iter();
         for (at, trails) in now {
             let segment = trails[0].segment;
             search(

@@ -6,6 +6,7 @@ use crate::wiped::Wiped;
 use crate::{Error, Stall};
 use std::ops::{Deref, Range};
 use std::sync::Arc;
+use std::time::Duration;
 use std::{fmt, io};
 use tallyguard_layout::FileName;
 use tallyguard_protocol::ids::Hash;
@@ -35,9 +36,17 @@ pub trait BlockSource: Sync {
         Err(io::ErrorKind::WouldBlock.into())
     }
 
-    /// The same for several, in their order. It may read them at the same time.
-    fn read_blocks(&self, wanted: &[BlockAddress]) -> Vec<io::Result<Vec<u8>>> {
-        wanted.iter().map(|it| self.read_block(it.file, it.offset, it.length, it.hash)).collect()
+    /// The same as [`Self::read_block`]. A source that can hang waits for no longer than `patience`.
+    ///
+    /// # Errors
+    /// Those of [`Self::read_block`].
+    fn read_within(&self, at: BlockAddress, _patience: Duration) -> io::Result<Vec<u8>> {
+        self.read_block(at.file, at.offset, at.length, at.hash)
+    }
+
+    /// The same for several, in their order. It may read them at the same time, and may end with the first that fails.
+    fn read_blocks(&self, wanted: &[BlockAddress], patience: Duration) -> Vec<io::Result<Vec<u8>>> {
+        wanted.iter().map(|it| self.read_within(*it, patience)).collect()
     }
 
     /// Hears that a read has shown a file to be damaged.
@@ -73,7 +82,9 @@ impl ReadFailure {
 impl From<ReadFailure> for Error {
     fn from(ReadFailure { file, error }: ReadFailure) -> Self {
         match error.kind() {
-            io::ErrorKind::TimedOut => Self::Unavailable(Stall::Timeout),
+            io::ErrorKind::TimedOut => {
+                Self::Unavailable(error.downcast::<Stall>().unwrap_or(Stall::Timeout))
+            }
             _ => Self::unreadable(format_args!("the volume's file {file} cannot be read"), &error),
         }
     }
@@ -83,8 +94,8 @@ impl From<ReadFailure> for Error {
 pub(crate) struct SegmentReader<'a> {
     pub source: &'a dyn BlockSource,
     pub cache: Option<&'a BlockCache>,
-    /// If not, it fails wherever it would have to wait for the disk, or work for long.
-    pub may_wait: bool,
+    /// How long it waits for each block. With None it fails wherever it would have to wait, or work for long.
+    pub patience: Option<Duration>,
 }
 
 struct NoBlocks;
@@ -98,24 +109,28 @@ impl BlockSource for NoBlocks {
 impl<'a> SegmentReader<'a> {
     /// It fails wherever it would have to wait for the disk.
     pub fn in_memory(cache: Option<&'a BlockCache>) -> Self {
-        Self { source: &NoBlocks, cache, may_wait: true }
+        Self { source: &NoBlocks, cache, patience: Some(Duration::MAX) }
     }
 
     pub fn uncached(source: &'a dyn BlockSource) -> Self {
-        Self { source, cache: None, may_wait: true }
+        Self { source, cache: None, patience: Some(Duration::MAX) }
     }
 
     /// For an event loop.
     pub fn without_waiting(self) -> Self {
-        Self { may_wait: false, ..self }
+        Self { patience: None, ..self }
     }
 
     pub(super) fn fetch(self, at: BlockAddress) -> io::Result<Vec<u8>> {
-        match self.may_wait {
-            true => self.source.read_block(at.file, at.offset, at.length, at.hash),
-            false if at.length <= MOST_BYTES_WITHOUT_WAITING => self.source.block_at_hand(at),
-            false => Err(io::ErrorKind::WouldBlock.into()),
+        match self.patience {
+            Some(patience) => self.source.read_within(at, patience),
+            None if at.length <= MOST_BYTES_WITHOUT_WAITING => self.source.block_at_hand(at),
+            None => Err(io::ErrorKind::WouldBlock.into()),
         }
+    }
+
+    pub(super) fn fetch_all(self, wanted: &[BlockAddress]) -> Vec<io::Result<Vec<u8>>> {
+        self.source.read_blocks(wanted, self.patience.unwrap_or_default())
     }
 }
 

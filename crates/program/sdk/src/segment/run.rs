@@ -81,7 +81,7 @@ fn read_spans(
         return segment.read(reader, *at).inspect(|span| keep(at, span));
     }
     let addresses = spans.iter().map(|at| segment.address_of(*at));
-    let stored = reader.source.read_blocks(&addresses.collect::<Result<Vec<_>, _>>()?);
+    let stored = reader.fetch_all(&addresses.collect::<Result<Vec<_>, _>>()?);
     let mut checked = (spans.iter().zip(stored))
         .map(|(at, stored)| segment.check(reader, *at, stored).inspect(|span| keep(at, span)));
     let first = checked.next().ok_or_else(|| segment.damaged())??;

@@ -99,13 +99,17 @@ impl Store {
         held.or_else(|| (!self.runs.is_layered()).then_some(None))
     }
 
+    pub fn find_in_tables(&self, key: &[u8]) -> Option<SortedPage> {
+        self.tables().find_map(|table| table.find(key))
+    }
+
     /// What holds the newest entry for `key`, from that entry on. The entry may be a deletion.
     pub fn find(
         &self,
         reader: SegmentReader,
         key: &[u8],
     ) -> Result<Option<SortedPage>, ReadFailure> {
-        match self.tables().find_map(|table| table.find(key)) {
+        match self.find_in_tables(key) {
             None => self.runs.find(reader, key),
             held => Ok(held),
         }
@@ -120,7 +124,7 @@ impl Store {
     ) -> Result<(), ReadFailure> {
         let mut wanted = Vec::new();
         for (at, key) in keys.iter().enumerate() {
-            match self.tables().find_map(|table| table.find(key)) {
+            match self.find_in_tables(key) {
                 None => wanted.push(at),
                 held => found(at, held),
             }

@@ -149,7 +149,7 @@ impl Rig {
     }
 
     fn reader(&self) -> SegmentReader<'_> {
-        SegmentReader { source: &self.disk, cache: Some(&self.cache), may_wait: true }
+        SegmentReader { cache: Some(&self.cache), ..SegmentReader::uncached(&self.disk) }
     }
 
     fn get(&self, store: &Store, key: &[u8]) -> Result<Option<Vec<u8>>, ReadFailure> {
@@ -256,6 +256,14 @@ fn the_layers_hold_what_a_map_does_through_spills_merges_and_restarts() {
         assert_eq!(rig.store.usage().keys, rig.model.len());
         assert_eq!(rig.disk.0.len(), rig.store.runs().files().count(), "a file was never retired");
     }
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn that_model_catches_a_cached_answer_that_outlives_a_spill() {
+    let model = the_layers_hold_what_a_map_does_through_spills_merges_and_restarts;
+    let bug = tallyguard_protocol::planted::Bug::AnswerOutlivesASpill;
+    assert!(bug.plant(|| std::panic::catch_unwind(model)).is_err());
 }
 
 #[test]

@@ -223,6 +223,50 @@ fn a_miss_holds_up_no_ack_and_no_caller_and_shows_the_state_at_its_call() {
 }
 
 #[test]
+fn every_call_whose_read_hangs_ends_as_unavailable_and_the_volume_goes_on() {
+    let (mesh, disk, volume) = spilled(0);
+    volume.close().wait().unwrap();
+    let (timeout, spills) = (Duration::from_secs(1), SpillLimits::scaled_to(1 << 20));
+    let options = Options { timeout, spills, cache_bytes: 0, ..Options::default() };
+    // On a crowded machine, so short a timeout can also end a call that nothing holds up.
+    fn patiently<T>(call: impl Fn() -> Result<T, Error>) -> T {
+        let is_late = |it: &Result<T, Error>| matches!(it, Err(Error::Unavailable(_)));
+        std::iter::repeat_with(call).find(|it| !is_late(it)).unwrap().unwrap()
+    }
+    let blocking =
+        patiently(|| blocking::Volume::open(mesh.launch("v"), disk.clone(), mesh.link(), options));
+    let volume = blocking.pipelined();
+    disk.hold();
+    // If each in a line waited for a whole timeout, these would outlast the test's limit.
+    let gets = Vec::from_iter((0..20_000).map(|_| volume.get("a")));
+    let calls: [&(dyn Fn() -> Result<(), Error> + Sync); 8] = [
+        &|| blocking.get("a").map(drop),
+        &|| blocking.scan("a").map(drop),
+        &|| volume.scan_page(KeyRange::default(), 1).wait().map(drop),
+        &|| volume.read(|view| assert!(view.get("a").is_some())).wait(),
+        &|| volume.read(|view| drop(view.get_many(&["a", "z7", "z30"], |_, _| ()))).wait(),
+        &|| volume.snapshot()?.get(b"a").map(drop),
+        &|| volume.transact(|tx| tx.try_get("a").map(drop)).wait().map(drop),
+        &|| volume.transact_unlocked(|tx| tx.get("a").map(drop)).wait().map(drop),
+    ];
+    let mut ends = thread::scope(|scope| {
+        let callers = Vec::from_iter(calls.iter().cycle().take(40).map(|call| scope.spawn(call)));
+        volume.prefetch(["b"]).wait();
+        Vec::from_iter(callers.into_iter().map(|it| it.join().unwrap()))
+    });
+    ends.extend(gets.into_iter().map(|get| get.wait().map(drop)));
+    assert!(ends.iter().all(|it| matches!(it, Err(Error::Unavailable(_)))));
+    assert!(ends.contains(&Err(Error::Unavailable(Stall::DiskStalled))));
+
+    disk.change(|reads| reads.at_hand = Some(0));
+    assert_eq!(patiently(|| blocking.get("a")), Some(b"old".into()));
+    disk.change(|reads| (reads.at_hand, reads.are_held) = (None, false));
+    assert_eq!(patiently(|| blocking.get("b")), Some(b"old".into()));
+    let reads = disk.change(|reads| reads.begun);
+    assert!(reads < 100, "{reads} reads were made, most of them for nobody");
+}
+
+#[test]
 fn a_failed_read_fails_its_call_whatever_the_closure_does_and_the_volume_goes_on() {
     let (_mesh, disk, volume) = spilled(0);
     for (kind, code) in [
@@ -359,9 +403,9 @@ fn a_block_that_is_at_hand_needs_no_other_thread_and_is_checked_like_any_other()
     disk.change(|reads| (reads.at_hand, reads.failure) = (Some(0), Some(ErrorKind::Other)));
     assert_eq!(volume.get("a").wait(), Ok(Some(b"old".into())));
     disk.change(|reads| reads.at_hand = Some(1));
-    assert_eq!(volume.get("a").wait().unwrap_err().code(), Code::Io);
+    assert_eq!(volume.get("a").wait().unwrap_err().code(), Code::Corrupt);
     let many = volume.read(|view| view.get_many(&["a"], |_, _| panic!("a value"))).wait();
-    assert_eq!(many.unwrap_err().code(), Code::Io);
+    assert_eq!(many.unwrap_err().code(), Code::Corrupt);
 }
 
 #[test]
