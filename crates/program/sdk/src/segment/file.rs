@@ -43,6 +43,15 @@ pub(super) struct DataPlace {
     pub span: BlockPointer,
 }
 
+/// Whether a key that is looked up in a segment is expected to be there.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum KeyOdds {
+    /// No older segment could have it, so the filter is not read. Keys that were written in order stay in the
+    /// segments of their spills, whose filters would take as much of the cache as their indexes.
+    Likely,
+    Unlikely,
+}
+
 /// A segment that a merge has replaced. Its file must stay until it has no readers.
 pub(crate) struct RetiredSegment {
     listed: Listed,
@@ -161,10 +170,11 @@ impl SealedSegment {
         &self,
         reader: SegmentReader,
         key: &[u8],
+        odds: KeyOdds,
     ) -> Result<Option<DataPlace>, ReadFailure> {
         let group = IndexBlock::child_for(self.root(reader)?, key).ok_or_else(|| self.damaged())?;
         let (span, shards) = group.more.split_first().ok_or_else(|| self.damaged())?;
-        if !shards.is_empty() {
+        if odds == KeyOdds::Unlikely && !shards.is_empty() {
             let hash = FilterHash::of(&self.facts.salt, key);
             let shard = BlockPointer::decode(&shards[hash.shard(shards.len())]);
             if !self.look(reader, shard, BlockRole::Filter, |shard| hash.may_be_in(shard))? {
@@ -182,8 +192,9 @@ impl SealedSegment {
         &self,
         reader: SegmentReader,
         key: &[u8],
+        odds: KeyOdds,
     ) -> Result<Option<SortedPage>, ReadFailure> {
-        let Some(place) = self.locate(reader, key)? else { return Ok(None) };
+        let Some(place) = self.locate(reader, key, odds)? else { return Ok(None) };
         let page = SortedPage::starting_at(key, self.cached(reader, place.block, BlockRole::Data)?);
         Ok(page.first().is_some_and(|entry| entry.key == key).then_some(page))
     }

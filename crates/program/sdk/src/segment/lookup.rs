@@ -40,6 +40,8 @@ impl Runs {
     }
 
     fn search(&self, reader: SegmentReader, key: &[u8]) -> Result<Option<SortedPage>, ReadFailure> {
-        self.segments_for(key).find_map(|it| it.find(reader, key).transpose()).transpose()
+        self.segments_for(key)
+            .find_map(|(it, odds)| it.find(reader, key, odds).transpose())
+            .transpose()
     }
 }

@@ -37,7 +37,7 @@ impl Runs {
         found: &mut dyn FnMut(usize, Option<SortedPage>),
     ) -> Result<(), ReadFailure> {
         let mut left = Vec::from_iter(wanted.into_iter().map(|key| (key, 0)));
-        // A key needs another round only if a filter has let it through wrongly.
+        // A key needs another round only if it was not in the block that it was led to.
         while !left.is_empty() {
             let mut trails = Vec::new();
             for (key, depth) in std::mem::take(&mut left) {
@@ -70,8 +70,8 @@ impl Runs {
         key: usize,
         depth: usize,
     ) -> Result<Option<KeyTrail<'_>>, ReadFailure> {
-        for (depth, segment) in (1..).zip(self.segments_for(keys[key])).skip(depth) {
-            if let Some(place) = segment.locate(reader, keys[key])? {
+        for (depth, (segment, odds)) in (1..).zip(self.segments_for(keys[key])).skip(depth) {
+            if let Some(place) = segment.locate(reader, keys[key], odds)? {
                 return Ok(Some(KeyTrail { key, depth, segment, place }));
             }
         }

@@ -6,7 +6,7 @@
 
 use super::cache::ContentsId;
 use super::cursor::PageSource;
-use super::file::{RetiredSegment, SealedSegment};
+use super::file::{KeyOdds, RetiredSegment, SealedSegment};
 use super::job::{BuiltSegment, JobId, JobOutput, SegmentJob};
 use super::list;
 use super::plan::{self, RunShares, RunSize};
@@ -144,9 +144,16 @@ impl Runs {
     }
 
     /// Those whose keys reach from before `key` to after it, newest first.
-    pub(super) fn segments_for(&self, key: &[u8]) -> impl Iterator<Item = &SealedSegment> {
+    pub(super) fn segments_for(
+        &self,
+        key: &[u8],
+    ) -> impl Iterator<Item = (&SealedSegment, KeyOdds)> {
         let parts = self.each().filter_map(move |parts| parts_from(parts, key).first());
-        parts.filter(move |part| part.first_key[..] <= *key).map(|part| &*part.segment)
+        let mut parts = parts.filter(move |part| part.first_key[..] <= *key).peekable();
+        std::iter::from_fn(move || {
+            let segment = &*parts.next()?.segment;
+            Some((segment, parts.peek().map_or(KeyOdds::Likely, |_| KeyOdds::Unlikely)))
+        })
     }
 
     /// Newest first.
