@@ -52,7 +52,10 @@ impl Drop for BodyMark {
 impl Driver {
     pub(super) fn aids(&self) -> &ReadAids {
         let new = || ReadAids {
-            cache: BlockCache::new(self.cache_bytes),
+            cache: match self.segments().can_read_together() {
+                true => BlockCache::new(self.cache_bytes),
+                false => BlockCache::above_a_local_disk(self.cache_bytes),
+            },
             pool: ReadPool::default(),
             disk: DiskReaders::default(),
             misses: MissQueue::default(),

@@ -9,7 +9,7 @@ use crate::heap::EvictedBlock;
 use crate::wiped::Wiped;
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
-use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, LockResult, PoisonError, RwLock, RwLockWriteGuard, TryLockResult};
 
 const SHARDS: usize = 32;
@@ -20,6 +20,8 @@ const BYTES_BESIDE_A_BLOCK: usize = 192;
 /// Answers take at most one of so many shares of a full cache. More would add few hits, and crowd out indexes.
 const SHARES_FOR_ANSWERS: usize = 4;
 const SHARES_FOR_SPANS: usize = 16;
+/// It remembers about as many blocks that it has passed over as it could hold.
+const BYTES_A_PASSED_BLOCK: usize = 4 << 10;
 
 /// Lists of runs with the same id give every key the same value. The default is one that no list has had.
 #[derive(Clone, Copy)]
@@ -37,6 +39,8 @@ pub(crate) struct BlockCache {
     shards: [RwLock<CacheShard>; SHARDS],
     /// It is seeded, so nobody can choose keys whose answers displace each other.
     hasher: foldhash::quality::RandomState,
+    /// Parts of the ids of blocks that were read for one answer, and not kept. It is empty if all are kept.
+    passed: Box<[AtomicU32]>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -90,7 +94,26 @@ impl BlockCache {
         let limit = (bytes - for_spans) / SHARDS;
         let shards =
             std::array::from_fn(|_| RwLock::new(CacheShard { limit, ..Default::default() }));
-        Self { spans: RecentSpans::new(for_spans), shards, hasher: Default::default() }
+        Self {
+            spans: RecentSpans::new(for_spans),
+            shards,
+            hasher: Default::default(),
+            passed: Box::default(),
+        }
+    }
+
+    /// For a disk whose kernel keeps what was read. A block that has given one answer is then kept only when it is
+    /// read again. Most never are, and would crowd out the indexes that every miss needs.
+    pub fn above_a_local_disk(bytes: usize) -> Self {
+        let passed = (0..bytes / BYTES_A_PASSED_BLOCK).map(|_| AtomicU32::new(0)).collect();
+        Self { passed, ..Self::new(bytes) }
+    }
+
+    /// Whether to keep a block that has just been read for an answer, which is kept in any case.
+    pub(super) fn wants(&self, id: BlockId) -> bool {
+        let (place, mark) = ((id >> 64) as usize, (id >> 32) as u32);
+        let place = place.checked_rem(self.passed.len());
+        place.is_none_or(|at| self.passed[at].swap(mark, Relaxed) == mark)
     }
 
     fn shard(&self, at: usize) -> RwLockWriteGuard<'_, CacheShard> {

@@ -4,6 +4,7 @@ use super::cache::BlockRole;
 use super::cursor::SortedPage;
 use super::filter::FilterHash;
 use super::index::IndexBlock;
+use super::lookup::MOST_BYTES_AN_ANSWER;
 use super::pointer::BlockPointer;
 use super::reader::{BlockAddress, ReadFailure, SegmentReader};
 use crate::format::segment_key::SegmentSalt;
@@ -187,6 +188,21 @@ impl SealedSegment {
         Ok(Some(DataPlace { block, span: BlockPointer::decode(span) }))
     }
 
+    fn block_for_an_answer(
+        &self,
+        reader: SegmentReader,
+        at: BlockPointer,
+    ) -> Result<Arc<Wiped>, ReadFailure> {
+        if let Some(block) = reader.cache.and_then(|cache| cache.get(at.id(), BlockRole::Data)) {
+            return Ok(block);
+        }
+        let block = self.read(reader, at)?;
+        let cache =
+            reader.cache.filter(|it| block.len() > MOST_BYTES_AN_ANSWER || it.wants(at.id()));
+        cache.iter().for_each(|cache| cache.insert(at.id(), BlockRole::Data, &block));
+        Ok(block)
+    }
+
     /// The block that has an entry for `key`, from that entry on. The entry may be a deletion.
     pub fn find(
         &self,
@@ -195,7 +211,7 @@ impl SealedSegment {
         odds: KeyOdds,
     ) -> Result<Option<SortedPage>, ReadFailure> {
         let Some(place) = self.locate(reader, key, odds)? else { return Ok(None) };
-        let page = SortedPage::starting_at(key, self.cached(reader, place.block, BlockRole::Data)?);
+        let page = SortedPage::starting_at(key, self.block_for_an_answer(reader, place.block)?);
         Ok(page.first().is_some_and(|entry| entry.key == key).then_some(page))
     }
 }

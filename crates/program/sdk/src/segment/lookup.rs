@@ -11,7 +11,7 @@ use crate::format::entry::KeyChange;
 use std::sync::Arc;
 
 /// A larger entry takes longer to copy than to find again.
-const MOST_BYTES_AN_ANSWER: usize = 16 << 10;
+pub(super) const MOST_BYTES_AN_ANSWER: usize = 16 << 10;
 
 impl Runs {
     /// What holds the newest entry for `key`, from that entry on. An absent key may have a deletion.
