@@ -2,6 +2,10 @@
 
 use std::ops::{Deref, DerefMut};
 
+const CACHE_LINE: usize = 64;
+/// A page of the table, or a usual index.
+const MOST_WARMED_BYTES: usize = 6 << 10;
+
 /// Like `Zeroizing<Vec<u8>>`, which stores a byte at a time: too slow for a whole volume.
 #[derive(Clone, Default)]
 pub(crate) struct Wiped(pub Vec<u8>);
@@ -15,6 +19,13 @@ impl Wiped {
             *self = Self(moved);
         }
         self
+    }
+
+    /// For a search, which would miss the processor's cache once for each step, in turn. These loads miss it all at once.
+    pub fn warm(&self) {
+        if self.len() <= MOST_WARMED_BYTES {
+            std::hint::black_box(self.iter().step_by(CACHE_LINE).fold(0, |all, it| all | it));
+        }
     }
 
     /// Holds a copy of `bytes` from now on.

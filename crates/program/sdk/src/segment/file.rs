@@ -182,7 +182,10 @@ impl SealedSegment {
                 return Ok(None);
             }
         }
-        let seek = |index: &Arc<Wiped>| Some(IndexBlock::child_for(index, key)?.pointer);
+        let seek = |index: &Arc<Wiped>| {
+            index.warm();
+            Some(IndexBlock::child_for(index, key)?.pointer)
+        };
         let block = self.look(reader, group.pointer, BlockRole::Index, seek)?;
         let block = block.ok_or_else(|| self.damaged())?;
         Ok(Some(DataPlace { block, span: BlockPointer::decode(span) }))

@@ -11,7 +11,6 @@ use std::sync::Arc;
 pub(super) const PAGE_BYTES: usize = 4096;
 /// A page grows by this much more than it must, so that few writes move it.
 const SLACK_BYTES: usize = 256;
-const CACHE_LINE: usize = 64;
 
 /// Clones share the bytes until one is changed.
 #[derive(Clone)]
@@ -85,17 +84,9 @@ impl StorePage {
         self.entries().last().is_some_and(|last| last.key < key)
     }
 
-    /// Each entry says where the next is, so a search of a cold page would miss the cache once for
-    /// each, in turn. These loads miss it all at once.
-    fn warm(&self) {
-        if self.bytes.len() <= PAGE_BYTES {
-            std::hint::black_box(self.bytes.iter().step_by(CACHE_LINE).fold(0, |all, it| all | it));
-        }
-    }
-
     /// Where `key`'s entry is, or the empty range where it would go.
     fn find(&self, key: &[u8]) -> Range<usize> {
-        self.warm();
+        self.bytes.warm();
         let mut at = 0;
         for entry in self.entries() {
             match entry.key.cmp(key) {

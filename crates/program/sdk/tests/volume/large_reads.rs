@@ -439,6 +439,28 @@ fn many_keys_are_read_at_the_same_time_and_neighbours_in_one_piece() {
 }
 
 #[test]
+fn a_get_of_sorted_data_reads_no_filter_and_its_block_is_kept_when_it_is_read_again() {
+    let (mesh, disk) = (MemoryMesh::new(0), TrickyDisk::default());
+    let (first, key) = (open(&mesh, &disk, 0, 1 << 20), |at: usize| format!("{at:05}"));
+    // The oldest run has no filters, so these keys must not be in it.
+    for keys in Vec::from_iter(0..30_000).chunks(1000) {
+        first.transact(|tx| keys.iter().try_for_each(|at| tx.put(key(*at), [1; 120]))).unwrap();
+    }
+    first.close().unwrap();
+    let volume = open(&mesh, &disk, 4 << 20, 8 << 20);
+    let reads_for = |at| {
+        disk.change(|reads| reads.begun = 0);
+        assert_eq!(volume.get(key(at)), Ok(Some(vec![1; 120])));
+        disk.change(|reads| reads.begun)
+    };
+    // The root, an index and a block.
+    assert_eq!([12_000, 12_000].map(reads_for), [3, 0]);
+    // A block has eight keys, so these lie in at most three, which have at most one more index.
+    let reads: usize = (12_001..12_017).map(reads_for).sum();
+    assert!((3..=7).contains(&reads), "{reads}");
+}
+
+#[test]
 fn a_scan_in_small_pages_reads_each_span_once() {
     let (mesh, disk) = (MemoryMesh::new(0), TrickyDisk::default());
     let first = open(&mesh, &disk, 0, 256 << 10);
