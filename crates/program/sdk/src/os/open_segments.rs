@@ -17,12 +17,12 @@ const SHARES_OF_DESCRIPTORS: u64 = 4;
 
 #[derive(Default)]
 pub(super) struct OpenSegments {
-    files: RwLock<HashMap<FileName, Arc<OpenSegment>>>,
+    files: RwLock<HashMap<FileName, Arc<ReadableSegment>>>,
     /// These are opened for each read, so that a sound file counts as soon as it has taken the name.
     damaged: Mutex<HashSet<FileName>>,
 }
 
-struct OpenSegment {
+struct ReadableSegment {
     file: File,
     /// With these a read waits for no disk. A `tmpfs` has none, and refuses `NOWAIT`.
     at_once: ReadWriteFlags,
@@ -65,7 +65,7 @@ impl OpenSegments {
     }
 
     /// It opens under the lock, so that no file which has just been removed stays open.
-    fn open(&self, dir: &Dir, name: FileName) -> io::Result<Arc<OpenSegment>> {
+    fn open(&self, dir: &Dir, name: FileName) -> io::Result<Arc<ReadableSegment>> {
         let most = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / SHARES_OF_DESCRIPTORS;
         let mut files = self.files();
         if let Some(&any) = files.keys().next().filter(|_| files.len() as u64 >= most) {
@@ -80,14 +80,14 @@ impl OpenSegments {
         }?;
         let is_in_memory = fstatfs(&file).is_ok_and(|it| it.filesystem_type() == TMPFS_MAGIC);
         let at_once = if is_in_memory { ReadWriteFlags::empty() } else { ReadWriteFlags::NOWAIT };
-        let file = Arc::new(OpenSegment { file, at_once });
+        let file = Arc::new(ReadableSegment { file, at_once });
         if !self.damaged().contains(&name) {
             files.insert(name, file.clone());
         }
         Ok(file)
     }
 
-    fn files(&self) -> RwLockWriteGuard<'_, HashMap<FileName, Arc<OpenSegment>>> {
+    fn files(&self) -> RwLockWriteGuard<'_, HashMap<FileName, Arc<ReadableSegment>>> {
         self.files.write().expect("no disk operation panics")
     }
 }

@@ -19,6 +19,8 @@ const SPINS: usize = 400;
 const BYTES_BESIDE_A_BLOCK: usize = 192;
 /// Answers take at most one of so many shares of a full cache. More would add few hits, and crowd out indexes.
 const SHARES_FOR_ANSWERS: usize = 4;
+/// A larger entry takes longer to copy than to find again.
+pub(super) const MOST_BYTES_AN_ANSWER: usize = 16 << 10;
 const SHARES_FOR_SPANS: usize = 16;
 /// It remembers about as many blocks that it has passed over as it could hold.
 const BYTES_A_PASSED_BLOCK: usize = 4 << 10;

@@ -1,10 +1,9 @@
 //! One segment, and the checked reading of its blocks.
 
-use super::cache::BlockRole;
+use super::cache::{BlockRole, MOST_BYTES_AN_ANSWER};
 use super::cursor::SortedPage;
 use super::filter::FilterHash;
 use super::index::IndexBlock;
-use super::lookup::MOST_BYTES_AN_ANSWER;
 use super::pointer::BlockPointer;
 use super::reader::{BlockAddress, ReadFailure, SegmentReader};
 use crate::format::segment_key::SegmentSalt;

@@ -3,15 +3,12 @@
 //! The cache keeps each *answer* until the next spill. A hot key then needs no filter or index, and takes the room
 //! of its entry and not of its block.
 
-use super::cache::BlockRole;
+use super::cache::{BlockRole, MOST_BYTES_AN_ANSWER};
 use super::cursor::SortedPage;
 use super::reader::{ReadFailure, SegmentReader};
 use super::runs::Runs;
 use crate::format::entry::KeyChange;
 use std::sync::Arc;
-
-/// A larger entry takes longer to copy than to find again.
-pub(super) const MOST_BYTES_AN_ANSWER: usize = 16 << 10;
 
 impl Runs {
     /// What holds the newest entry for `key`, from that entry on. An absent key may have a deletion.
