@@ -39,6 +39,16 @@ the benchmark's changes of 5f27eada, so the two builds also differ in the volume
 With real disks, the machine's disk stalled for 26 to 39 ms in every run. The machine's host withheld 0.1, 0.1 and 2.6 s of CPU time in the rounds after the change.
 We do not know why one boot took 789 ms.
 
+## The fence in `large-volume.toml`
+
+Its report says that one instance was fenced, though it has no clone. We suspected a standby that deposed the owner during a merge. It is the benchmark's own relaunch.
+
+The workload crashes the program for 1 s, and stores call an owner's place vacant after 1 s of silence. So a standby takes over just as the benchmark launches the program again. The benchmark drops a relaunch if the
+volume has an owner, but it counts a new owner only once it has hashed the whole volume. So both boot, and one fences the other, as the product must.
+
+With 300,000 keys, a crash of 1 s gave one fence, and a crash of 0.2 s gave none, in one run each. No write failed. The run at 10 GB left no record of when its fence came, so that one is explained only by
+its count. The workload stays as it is, since it is meant to time a cold boot.
+
 ## What is left
 
 - The fleet's thread still frees an instance that ends. That is the likely cause of the longest writes above, and a volume's cache will bound it.

@@ -61,8 +61,27 @@ up to 1.5 MiB of them together, and leaves the last ones in the cache for the ne
 **The target is missed.** Key-value reads ran at 356,000 and 389,000 a second, and sealed SQL's at 229,000, beside plain SQLite's 984,000. That is 0.36 to 0.40 of its rate, and 0.23. Random updates ran at 449,000 and 520,000 beside its 34,000.
 The four engines shared one disk, and had 190 s each. That was too short for redb both times, on the two cores that it was given, and for both SQL engines the first time.
 
-SQLite lost nothing from 1 GB to 10 GB, since its inner pages are small and it checks nothing. We lost two fifths. No profile was taken at this size, but the indexes no longer fit the cache, so most misses
-should now hash two blocks. Try data blocks of 8 KiB next, which would halve the indexes and leave SQL's pages as they are, or indexes that outlast data in the cache by more.
+SQLite lost nothing from 1 GB to 10 GB, since its inner pages are small and it checks nothing. We lost two fifths, and guessed that the indexes no longer fit the cache.
+
+**That was the smaller half of it.** A scale model of 2 GB, with a cache of 26 MiB, showed over two reads of the disk for each miss. The oldest run is written with no filters. But a sorted load moves each spill's
+segments down unchanged, so nearly all keys lay behind filters, which took as much room as the indexes and never said no.
+
+These are for each `get` of one reader of eight, in two phases of 100,000. The machine was crowded, so the counts are sound and the times rough. Each row adds to those above it.
+
+| Change | Blocks read | CPU, µs |
+|---|---|---|
+| Before | 1.13, 1.11 | 19.5, 18.3 |
+| The last segment that could have the key is searched without its filter | 0.85, 0.83 | 18.0, 17.6 |
+| A block that gave one answer is kept only when it is read again | 0.74, 0.73 | 14.3, 14.0 |
+| An index's cache lines are loaded together before it is searched | 0.77, 0.76 | 13.8, 13.2 |
+
+We tried the second change first, and alone it gave 1.07 blocks and 16 to 18 µs. It is off with copies, where a second read costs a round trip. The first makes an absent key cost an index and a block where it
+cost a filter, as it always did in the oldest run. The last cannot change the count, so that difference shows how much runs vary, and its gain is within the noise. Blocks of 8 KiB were not tried.
+
+## Long values in flight
+
+With values of 1 MiB and 256 gets in flight, the process peaked at 516 and 534 MiB. Each answer was copied as soon as it was found, beside the cache's own block. A get of over 16 KiB now shares
+that block until its caller takes the value, and the same work peaked at 372 MiB. Gets of different cold values still hold one block each.
 
 ## What is left
 

@@ -6,4 +6,8 @@ Found by: the script of W71, which no longer ended in its 75 s
 **How it showed.** One `INSERT` put 200,000 random keys of 500 bytes into a `UNIQUE` column, while each sync was delayed by 0.2 s. It committed after about 210 s, on a development build of 8da5442d
 and a crowded machine. Release 0.6 passes that script. The enclave was nearly idle, and had written over three times the data before it was half done, at about 1 MB a sync.
 
-**Cause.** It is only inferred. Once the volume has spilled, writes are paced to the spill, which syncs each piece of 1 MiB before it writes the next.
+**Cause.** It was found by reading, and fits that rate. Once the volume has spilled, writes are paced to the spills and merges. A hurried spill does join four pieces in one sync. But a segment is a 64th of the volume,
+which is 2 to 3.5 MiB here, and each takes three syncs in turn: of its first piece, of the rest, and of the directory. The next begins only when it has landed.
+
+**Why it is open.** Holding back the first piece would save one sync of the three. Larger segments would save more, but the reserve holds one for each run and four more, so small disks would pay for it.
+The real fix is to sync several segments at once, which changes when a step may land.

@@ -17,6 +17,8 @@ their deletions take the room that they would take in one launch. On the same tm
 - Keeping 2 MiB would only have moved the limit.
 - A small volume could own the room of its next checkpoint, as a large one owns its reserve. Only that would let it delete without end. But it would refuse growth at half of its disk, where release 0.6 goes on,
   and each volume would take a second copy's room at all times.
+- A volume could spill as soon as its disk has room for only a few more copies, and so come under the rules of large volumes. But the host reports that room, and could then make any volume show which blocks it reads.
+  The least reserve is also 12 MiB, which the disks that meet this bug often lack.
 
 So the room for deletions is still finite for a volume that has not spilled, and the known issues say so.
 
