@@ -89,3 +89,31 @@ handshake's thread rests only after it has had to wait for a core.
 **The boots' target of 1.5 s is met. The target that others' p99 at most doubles is missed, and by more than before.** One machine was starved in the first pair of runs.
 During the quick storm the voters were 44% idle, yet they made half as many disk writes and sent fewer packets than when calm. So we suspect the node's one thread that both applies claims and votes, but we did not trace it.
 Each node also logs a line for each claim. Boots were not made cheaper: a cached public key and Edwards multiplication would save about a fifth of a handshake, and handshakes' threads were not the limit.
+
+## A slow start
+
+One pace made `bad-day.toml` worse: its p99.999 went from between 50 and 58 ms to 144, in one run. We had not run that workload after the change, though its burst of a thousand clones was why
+the old pace had [started at a third](bad-day.md#the-spare). A boot costs the cell about 0.6 ms in its handshake, by a profile, so the full pace wants nine cores for handshakes alone. That workload's mesh has twelve, and uses over six when calm.
+The same profile found nothing above 4% in the thread that applies claims, so our suspicion of that thread is not borne out.
+
+| Option | Verdict |
+|---|---|
+| Rest longer after waiting for a core | Not tried. A thread that has just slept gets a core quickly, so it is the others that wait. |
+| Set the pace by the number that wait | A node cannot see it. Launches wait at their agents, and a burst and a zone's storm both send about one hello for each host. |
+| **Each launch raises the pace for the next** | Chosen. It needs no guess at whether programs are running, and no signal from the agents. |
+
+The pace starts at 1,500 a second. Each launch adds four, and 500 launches are forgotten in each second. These are three runs each on a quiet machine of 32 cores. The day was shortened to its first ten faults.
+
+| | Release 0.6 | One pace (aa6be6ef) | A slow start (28bbb7c1) |
+|---|---|---|---|
+| The longest wait beside a thousand clones, ms | Not among the worst seconds | 75, 45, 57 | 24, 24, 31 |
+| The longest of those boots, s | 0.75, 0.76, 0.76 | 0.31, 0.29, 0.28 | 0.38, 0.36 |
+| The short day's p99.999, ms | 27, 23, 114 | 53, 66, 44 | 37, 21, 86 |
+| `boot-rush.toml`: the storm, s | | 0.69, 0.63, 0.66 | 0.73, 0.66, 0.73 |
+| Its worst second's p99, ms | | 13, 16, 14 | 19, 16, 19 |
+| 13,333 boots beside 50,000 writes a second: the storm, s | | 1.69, 1.32, 1.60 | 1.48, 1.64, 1.59 |
+| Its worst second's p99, ms | | 54, 23, 28 | 18, 28, 24 |
+
+The machine's one disk stalled for 44 to 86 ms in the runs that gave 114, 66 and 86. The last of those also ran with `--breakdown`.
+**Bursts are mended, and storms are not.** `boot-rush.toml` got a little worse, and a storm still raises the others' p99 four- to sixfold. On one machine a zone's storm is bound by the cores, and not by the pace.
+By arithmetic, the slow start takes the thirty machines' storm from 0.9 s to 1.3, which we did not measure.
