@@ -3,6 +3,7 @@
 use crate::harness::Cell;
 use crate::moves::move_to;
 use crate::programs::{ask, claim, named};
+use tallyguard_node_core::LEVEL;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::frame::Answer;
@@ -13,6 +14,7 @@ use tallyguard_protocol::naming::{
 };
 use tallyguard_protocol::order::{Action, OrderRefused};
 use tallyguard_protocol::record::{Command, Record};
+use tallyguard_protocol::status::Condition;
 use tallyguard_protocol::wire;
 
 fn naming(cell: &mut Cell) -> Naming {
@@ -99,6 +101,18 @@ fn a_cell_of_level_6_takes_no_creation() {
     let name = tag(&mut cell).unwrap().name("a");
     let reply = cell.admin(cell.leader().unwrap(), creation(&cell, "1", &[&name]));
     assert!(matches!(reply, AdminReply::Refused(_)) && cell.view().volumes == 0);
+}
+
+/// Any host can keep a creation from a cell that is upgraded, and send it here to break the leader's links.
+#[test]
+fn an_upgraded_follower_passes_no_creation_to_a_leader_of_level_6() {
+    let mut cell = Cell::found_at(6, 3, 0);
+    let leader = cell.leader().unwrap();
+    let seat = (0..3).find(|&seat| cell.on_seat(seat) != leader).unwrap();
+    let follower = cell.restart_at(seat, LEVEL);
+    let reply = cell.admin(follower, creation(&cell, "1", &["a"]));
+    assert!(matches!(reply, AdminReply::NotLeader), "{reply:?}");
+    assert_eq!(cell.node(leader).node.status().condition, Condition::Open);
 }
 
 #[test]
