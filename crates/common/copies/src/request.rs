@@ -101,6 +101,9 @@ pub enum ToStore {
         /// Its head.
         head: Digest,
     },
+    /// In place of a beat, from an owner that the mesh leaves unanswered. It keeps a standby out only while the
+    /// mesh is slow to answer the store too.
+    Waiting,
 }
 
 /// Part of a file. A store takes bytes that it has already, so a new link may start a file again.

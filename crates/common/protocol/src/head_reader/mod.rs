@@ -6,8 +6,12 @@
 //! operator has activated, and the cells that those say the volume has moved to. But an idle volume's
 //! manifest can outlive its cell and its signing key. So the store also believes the cells that its host lists,
 //! and only those if an older key than its own has signed the manifest.
+//!
+//! A read has one request with a cell at a time. While that is unanswered, the store repeats the same envelope,
+//! which its agent passes on only if the first is lost. So a slow cell is sent no more work for being slow.
 
 mod cell_session;
+mod read_window;
 mod trail;
 
 use crate::copied_volume::CopiedVolume;
@@ -20,14 +24,12 @@ use crate::store_settings::HostBriefing;
 use crate::token::Credentials;
 use crate::wire;
 use cell_session::{BelievedCell, CellSession, RetryPace};
+use read_window::ReadWindow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use trail::{TrailNews, VolumeTrail};
 
-/// A cell is sent no more requests than this ahead of its answers, unless those are late.
-const WINDOW: usize = 32;
-const LATE_AFTER: Duration = Duration::from_millis(200);
 /// A later answer than this is ignored.
 const GIVEN_UP_AFTER: Duration = Duration::from_secs(10);
 
@@ -80,8 +82,7 @@ struct CellQueue {
     due: VecDeque<VolumeId>,
     /// The same volumes, for looking one up.
     queued: BTreeSet<VolumeId>,
-    /// The serials that count against the [`WINDOW`].
-    in_window: Vec<u64>,
+    window: ReadWindow,
 }
 
 pub struct HeadReader {
@@ -151,7 +152,11 @@ impl HeadReader {
         for (&volume, read) in &mut self.open {
             if read.pace.take_turn(now) {
                 for cell in self.trails[&volume].choices(&self.listed) {
-                    self.cells.entry(cell).or_default().push(volume);
+                    let queue = self.cells.entry(cell).or_default();
+                    match queue.window.awaited(volume) {
+                        Some(serial) => queue.write(cell, serial, volume, &mut self.output),
+                        None => queue.push(volume),
+                    }
                 }
             }
         }
@@ -163,7 +168,7 @@ impl HeadReader {
         self.output.clear();
         self.open.values_mut().for_each(|read| read.pace = RetryPace::default());
         for queue in self.cells.values_mut() {
-            queue.in_window.clear();
+            queue.window = ReadWindow::default();
             queue.session.hurry();
         }
     }
@@ -182,6 +187,7 @@ impl HeadReader {
         match envelope.kind {
             Kind::Reply => self.take_reply(envelope, now),
             Kind::Welcome => self.take_welcome(envelope),
+            Kind::Busy => self.cells.values_mut().for_each(|it| it.window.refused(envelope.tag)),
             Kind::RoutingHint => {
                 let Ok(hint) = wire::ENVELOPE.decode(envelope.body) else { return };
                 let cells = self.cells.iter_mut().filter(|(it, _)| it.route == envelope.route);
@@ -205,7 +211,7 @@ impl HeadReader {
         let is_awaited = |(_, queue): &(_, &mut CellQueue)| queue.hello_tag == Some(welcome.tag);
         let Some((&cell, queue)) = self.cells.iter_mut().find(is_awaited) else { return };
         if queue.session.take_welcome(welcome, &mut self.output) {
-            queue.in_window.clear();
+            queue.window = ReadWindow::default();
             let waits = |volume: &&VolumeId| {
                 self.trails[*volume].choices(&self.listed).any(|it| it == cell)
             };
@@ -221,10 +227,11 @@ impl HeadReader {
         let lineage = welcomed.lineage;
         let reply = welcomed.session.open_reply(envelope.body).ok();
         let Some(reply) = reply.filter(|reply| reply.serial == serial) else {
+            queue.window.refused(serial);
             return Envelope::complaint(serial).write(&mut self.output);
         };
         self.sent.remove(&serial);
-        queue.in_window.retain(|&it| it != serial);
+        queue.window.answered(serial, now);
         queue.session.note_reply();
 
         let Some(read) = self.open.get(&volume) else { return };
@@ -254,35 +261,46 @@ impl HeadReader {
             *last_serial = date.put_in_serial(*last_serial + 1);
             *last_serial
         };
-        for (&cell, CellQueue { session, hello_tag, due, queued, in_window }) in cells {
+        for (&cell, queue) in cells {
+            let CellQueue { session, hello_tag, due, queued, window } = queue;
             while due.pop_front_if(|it| !open.contains_key(it) && queued.remove(it)).is_some() {}
-            if due.is_empty() {
+            let is_latest =
+                |read: &SentRead| open.get(&read.volume).is_some_and(|it| it.ticket == read.ticket);
+            window.review(|serial| sent.get(&serial).is_some_and(is_latest), now);
+            if due.is_empty() && window.is_empty() {
+                *window = ReadWindow::default();
                 continue;
             }
             if let Some(body) = session.hello(store, cell, *date, now) {
                 let tag = *hello_tag.get_or_insert_with(&mut next_serial);
                 Envelope { kind: Kind::Hello, route: cell.route, tag, body }.write(output);
             }
-            in_window.retain(|it| sent.get(it).is_some_and(|read| now < read.at + LATE_AFTER));
-            while in_window.len() < WINDOW
-                && let Some(welcomed) = &session.welcomed
-                && let Some(volume) = due.pop_front()
+            while queue.window.has_room()
+                && queue.session.welcomed.is_some()
+                && let Some(volume) = queue.due.pop_front()
             {
-                queued.remove(&volume);
-                let Some(&OpenRead { ticket, .. }) = open.get(&volume) else { continue };
+                queue.queued.remove(&volume);
+                let read = open.get(&volume).filter(|_| queue.window.awaited(volume).is_none());
+                let Some(&OpenRead { ticket, .. }) = read else { continue };
                 let serial = next_serial();
-                Envelope::write_with(Kind::Request, cell.route, serial, output, |out| {
-                    welcomed.session.seal_head_for_store(serial, volume, out);
-                });
+                queue.write(cell, serial, volume, output);
                 sent.insert(serial, SentRead { volume, ticket, cell, at: now });
-                in_window.push(serial);
-                session.note_request(now);
+                queue.window.take_place(volume, serial, now);
+                queue.session.note_request(now);
             }
         }
     }
 }
 
 impl CellQueue {
+    /// One serial always gives the same bytes, since a new session empties the window.
+    fn write(&self, cell: BelievedCell, serial: u64, volume: VolumeId, output: &mut Vec<u8>) {
+        let Some(welcomed) = &self.session.welcomed else { return };
+        Envelope::write_with(Kind::Request, cell.route, serial, output, |out| {
+            welcomed.session.seal_head_for_store(serial, volume, out);
+        });
+    }
+
     fn push(&mut self, volume: VolumeId) {
         if self.queued.insert(volume) {
             self.due.push_back(volume);

@@ -144,6 +144,11 @@ impl Replica {
                     self.heads.hear_beat(now);
                 }
             }
+            (ToStore::Waiting, Some(claim)) => {
+                if claim.awaits.is_none() {
+                    self.signs.hear_waiting(now);
+                }
+            }
             (ToStore::Leaving { acked }, Some(_)) => {
                 if self.take_ack(link, acked) {
                     self.signs = OwnerSigns::Vacant;
@@ -309,7 +314,7 @@ impl Replica {
         };
         let before = self.signs;
         self.signs.advance(&mut self.heads, self.manifests.latest(), around.now, wake);
-        if self.signs != before && matches!(self.signs, OwnerSigns::Answered(_)) {
+        if self.signs != before && matches!(self.signs, OwnerSigns::Answered { .. }) {
             let owners = self.launches.iter().filter(|it| it.1.is_owner());
             owners.for_each(|(link, _)| around.send(*link, FromStore::Missed));
         }

@@ -34,13 +34,14 @@ impl OwnerPresence {
         self.owing.set(store, false);
     }
 
-    /// An owner that cannot write is silent, or it would keep out a standby that can.
+    /// An owner that cannot write sends no beat, or it would keep out a standby that can.
     pub fn beat(&self, links: &mut GroupLinks) {
         let reaches_the_mesh = !self.mesh_is_silent || Bug::BeatsWithoutTheMesh.is_planted();
         let reaches_stores =
             links.span_two_zones(links.linked_holders()) || Bug::BeatsWithoutTwoZones.is_planted();
-        if reaches_the_mesh && reaches_stores {
-            links.tell(links.all(), &ToStore::Beat { acked: links.acked });
+        if reaches_stores {
+            let beat = ToStore::Beat { acked: links.acked };
+            links.tell(links.all(), if reaches_the_mesh { &beat } else { &ToStore::Waiting });
         }
     }
 
