@@ -94,3 +94,8 @@ But of the 51 takeovers from a silent host, 16 took 2.4 s and the rest 0.8 to 1.
 The benchmark had not shown that, since all its disks are equally quick and its links take no time. A store now asks the owner's own host last.
 
 The same faults on af7f7e0d, which has that change, lost none of 267,881 acks in 136 boots. Its 16 takeovers from a silent host took 0.82 to 1.1 s.
+
+## The boot storm with copies
+
+The question for separate machines: does a storm of 120,000 launches collapse because stores repeat their reads of the head? One crowded machine made only 500 handshakes a second, so its cell was never offered enough reads.
+The smallest set that can answer has the real cell of six, enough gateways not to pace it, and a dozen machines for the whole fleet on modelled disks.

@@ -74,3 +74,6 @@ impl ShellCrew {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -13,6 +13,7 @@ mod links;
 mod metrics;
 mod shares;
 mod shell;
+mod volume_share;
 mod workers;
 
 pub use dir_shelf::DirShelf;

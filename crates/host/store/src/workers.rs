@@ -1,6 +1,7 @@
 //! The threads that do what the shell must not wait for.
 
 use crate::metrics::StoreMetrics;
+use crate::volume_share::VolumeShares;
 use mio::{Registry, Token, Waker};
 use std::io;
 use std::sync::{Arc, Mutex, Weak, mpsc};
@@ -12,7 +13,9 @@ use tallyguard_store_core::{JobTicket, Shelf, ShelfJob, ShelfOp, ShelfReply, Vol
 
 /// As many syncs as may share one commit of the file system's journal.
 const WRITERS: usize = 32;
-const READERS: usize = 16;
+const READERS: usize = 32;
+/// Of either pool.
+const THREADS_OF_A_VOLUME: usize = 16;
 const GREETERS: usize = 2;
 
 type HandshakeStep = (Token, Weak<()>, StoreLink, Vec<u8>);
@@ -80,11 +83,16 @@ pub(crate) struct StoreWorkers {
 
 impl StoreWorkers {
     pub fn start(disk: &DiskUser, mail: &ShellMail) -> io::Result<Self> {
-        let (disk, disk_mail) = (disk.clone(), mail.clone());
-        let use_disk = move |jobs: &mut dyn Iterator<Item = ShelfJob>| {
-            for (ticket, result) in jobs.map(|job| disk.run(job)) {
-                disk_mail.post(WorkerNews::Disk(ticket, result));
-            }
+        let disk_pool = |name, threads| {
+            let (disk, mail) = (disk.clone(), mail.clone());
+            let shares = Arc::new(VolumeShares::new(THREADS_OF_A_VOLUME));
+            spawn_pool(name, threads, move |jobs: &mut dyn Iterator<Item = ShelfJob>| {
+                let run = |job| {
+                    let (ticket, result) = disk.run(job);
+                    mail.post(WorkerNews::Disk(ticket, result));
+                };
+                jobs.for_each(|job| shares.run(job, run));
+            })
         };
         let mail = mail.clone();
         let greet = move |jobs: &mut dyn Iterator<Item = HandshakeStep>| {
@@ -98,8 +106,8 @@ impl StoreWorkers {
             }
         };
         Ok(Self {
-            writers: spawn_pool("writer", WRITERS, use_disk.clone())?,
-            readers: spawn_pool("reader", READERS, use_disk)?,
+            writers: disk_pool("writer", WRITERS)?,
+            readers: disk_pool("reader", READERS)?,
             greeters: spawn_pool("greeter", GREETERS, greet)?,
         })
     }

@@ -1,6 +1,6 @@
 //! A store reads heads from cells that exist only on paper.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tallyguard_protocol::activation::{self, Activation, SignedActivation};
 use tallyguard_protocol::cell::{CellCertificate, CellRef};
@@ -167,6 +167,67 @@ fn one_session_reads_many_volumes() {
         scene.reader.ask(&volume(&scene.bed, &scene.paper, &number.to_string()), 1, scene.now);
     }
     assert_eq!(std::iter::from_fn(|| scene.wait()).count(), 100);
+}
+
+/// A cell that answers ten requests a second, behind an agent that passes on no envelope that it still holds.
+struct SlowCell {
+    scene: Scene,
+    queue: VecDeque<(u64, Vec<u8>)>,
+    requests: usize,
+    readings: usize,
+}
+
+impl SlowCell {
+    fn asked_for(volumes: usize) -> Self {
+        let mut scene = Scene::new();
+        scene.read().unwrap();
+        for number in 0..volumes {
+            scene.reader.ask(&volume(&scene.bed, &scene.paper, &number.to_string()), 1, scene.now);
+        }
+        Self { scene, queue: VecDeque::new(), requests: 0, readings: 0 }
+    }
+
+    /// Lets a tenth of a second pass, and then gives the oldest request its response.
+    fn step(&mut self, respond: impl FnOnce(&Cell, Envelope) -> Option<(Kind, Vec<u8>)>) {
+        let Scene { reader, cells, now, .. } = &mut self.scene;
+        *now += 2 * TICK;
+        reader.tick(*now);
+        let output = reader.take_output();
+        let mut unread = &output[..];
+        while let Some(Envelope { kind, tag, body, .. }) = Envelope::read(&mut unread).unwrap() {
+            if kind == Kind::Request && !self.queue.contains(&(tag, body.to_vec())) {
+                self.requests += 1;
+                self.queue.push_back((tag, body.to_vec()));
+            }
+        }
+        let Some((tag, body)) = self.queue.pop_front() else { return };
+        let request =
+            Envelope { kind: Kind::Request, route: cells[0].reference.route, tag, body: &body };
+        if let Some((kind, body)) = respond(&cells[0], request) {
+            reader.receive(Envelope { kind, body: &body, ..request }, *now);
+        }
+        self.readings += std::iter::from_fn(|| reader.next_reading()).count();
+    }
+}
+
+#[test]
+fn a_slow_cell_is_sent_each_read_once_and_only_a_few_at_a_time() {
+    let mut cell = SlowCell::asked_for(120);
+    for _ in 0..120 {
+        cell.step(Cell::answer);
+        assert!(cell.queue.len() <= 8, "{} reads wait at the cell", cell.queue.len());
+    }
+    assert_eq!((cell.requests, cell.readings), (120, 120));
+}
+
+#[test]
+fn a_read_that_is_lost_turned_away_or_answered_falsely_goes_again() {
+    for response in [None, Some((Kind::Busy, vec![])), Some((Kind::Reply, vec![7; 100]))] {
+        let mut cell = SlowCell::asked_for(10);
+        (0..10).for_each(|_| cell.step(|_, _| response.clone()));
+        (0..50).for_each(|_| cell.step(Cell::answer));
+        assert_eq!(cell.readings, 10, "after {response:?}");
+    }
 }
 
 #[test]

@@ -50,6 +50,50 @@ fn a_cells_outage_makes_no_epoch_vacant() {
     assert_eq!(vacancies(&world, &standby), [false], "an outage has begun a takeover");
 }
 
+/// The owner says at each beat that the mesh has yet to answer it.
+fn wait_for(world: &mut World, owner: &TestLaunch, beats: u32) {
+    for _ in 0..beats {
+        world.wait(BEAT_INTERVAL);
+        world.tell_all(owner, ToStore::Waiting);
+    }
+}
+
+/// The owner has begun to wait, and the store's own reading has just come after two seconds.
+fn on_a_slow_cell() -> (World, TestLaunch, TestLaunch) {
+    let (mut world, owner, standby) = watched();
+    world.is_mesh_silent = true;
+    wait_for(&mut world, &owner, 10);
+    world.is_mesh_silent = false;
+    (world, owner, standby)
+}
+
+#[test]
+fn a_slow_cell_makes_no_epoch_vacant() {
+    let (mut world, mut owner, standby) = on_a_slow_cell();
+    wait_for(&mut world, &owner, 20);
+    beat_for(&mut world, &mut owner, 5);
+    assert_eq!(vacancies(&world, &standby), [false], "a live owner was deposed");
+}
+
+#[test]
+fn an_owner_that_waits_far_longer_than_the_store_did_is_replaced() {
+    let (mut world, owner, standby) = watched();
+    wait_for(&mut world, &owner, 5);
+    assert_eq!(vacancies(&world, &standby), [false, true]);
+
+    let (mut world, owner, standby) = on_a_slow_cell();
+    wait_for(&mut world, &owner, 40);
+    assert_eq!(vacancies(&world, &standby), [false, true]);
+}
+
+#[test]
+fn a_slow_cell_gives_a_dead_owner_no_more_time() {
+    let (mut world, owner, standby) = on_a_slow_cell();
+    wait_for(&mut world, &owner, 4);
+    world.wait(SECOND * 6 / 10);
+    assert_eq!(vacancies(&world, &standby), [false, true]);
+}
+
 #[test]
 fn a_new_epoch_has_its_own_second_and_the_old_owners_beats_do_not_count() {
     let (mut world, mut old, standby) = watched();
