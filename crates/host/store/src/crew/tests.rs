@@ -24,8 +24,8 @@ use tallyguard_store_core::{
     CoreSettings, Shelf, ShelfOp, ShelfReply, ShelvedFile, StorePeriods, VolumeOp,
 };
 
-const EPOCH: u64 = 5;
-/// It is in no file, so the store deletes nothing.
+const EPOCH: u64 = u64::from_le_bytes([1; 8]) + 5;
+/// A write before that epoch. It is in no file, so the store deletes nothing.
 const HEAD: Digest = Digest([1; 32]);
 const SEGMENT: FileName = FileName { counter: 1, kind: FileKind::Segment { serial: 0 } };
 /// More than a store has threads for its disk.
@@ -74,7 +74,8 @@ fn serve_heads(agent: &TcpListener, paper: &PaperCell, owners: &[Caller]) -> io:
             } else if let Ok((request, reply_to)) = sessions.open_request(envelope.body) {
                 let owner = owners.iter().find(|it| it.volume == request.caller.volume);
                 let owner = owner.map(|it| it.sender.owner);
-                let record = Record { epoch: EPOCH, digest: HEAD, owner, ..Record::UNBORN };
+                let record =
+                    Record { epoch: EPOCH, counter: EPOCH, digest: HEAD, owner, ..Record::UNBORN };
                 Envelope::write_with(
                     Kind::Reply,
                     envelope.route,
@@ -224,7 +225,7 @@ fn a_stalled_volume_holds_up_no_other_volumes_reads_writes_or_boots() {
     boot.send(ToStore::Ask { head: HEAD });
     boot.wait_for(|it| matches!(it, FromStore::Lacks { .. }));
     sound.send(ToStore::Append(FilePiece {
-        file: FileName { counter: u64::MAX / 2, kind: FileKind::Checkpoint },
+        file: FileName { counter: EPOCH, kind: FileKind::Checkpoint },
         offset: 0,
         completes: Completes::Nothing,
         acked: None,
