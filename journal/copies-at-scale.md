@@ -69,7 +69,7 @@ All runs are of 76aff2ec, built without link-time optimization. Each fleet machi
 | The full load with faults | The same | The same | The fleet took about 100 s to boot, and 162 machines missed the start. |
 | Half the load with faults, for 100 s | 84 of 7 cores | 12 of 4 cores | See below. It booted within 18 s. |
 
-We do not know why those two boots were so slow. Each was 120,000 launches, and the last of them came at about 170 a second. Some standbys deposed live owners meanwhile, which adds boots. We have no profile of the cell from then.
+[We found out later](#the-boot-storm-with-copies) why those two boots were so slow. Each was 120,000 launches, and the last of them came at about 170 a second. Some standbys deposed live owners meanwhile, which adds boots. We have no profile of the cell from then.
 
 The last run had 20,000 programs, 1,002 stores and 200,000 writes a second. It destroyed the hottest host at 20 s, 20 hosts at 25 s, and a zone's 334 hosts at 45 s, all with their directories.
 That zone's two voters and four gateways were cut off 12 s later, and their machines were destroyed.
@@ -99,3 +99,43 @@ The same faults on af7f7e0d, which has that change, lost none of 267,881 acks in
 
 The question for separate machines: does a storm of 120,000 launches collapse because stores repeat their reads of the head? One crowded machine made only 500 handshakes a second, so its cell was never offered enough reads.
 The smallest set that can answer has the real cell of six, enough gateways not to pace it, and a dozen machines for the whole fleet on modelled disks.
+
+**It does.** Six machines of 8 cores ran the cell, twelve of 4 the gateways, and fourteen of 8 the fleet, all on development builds. Only the fleet's build changed between the first two runs. The third had half as many threads, and so half as many boots under way at once.
+
+| 40,000 programs, 80,000 standbys and 2,000 stores | Before, one run | After, two runs |
+|---|---|---|
+| All have booted, s | 40 | 8, 8 |
+| Reads of the head that the cell answered | 5,184,000 | 1,018,000, 1,001,000 |
+| Claims that it answered | 253,000 | 52,000, 52,000 |
+| Requests that it turned away | 15,393,000 | 0, 0 |
+| Claims that lost, and owners that were fenced | 131 and 7 | None |
+| All boot again on restarted stores, s | Not done after 27 | 7, 8 |
+
+The voters were over half idle throughout the slow run. The 8 s are now the cell's pace of 15,000 launches a second.
+
+A boot costs about 22 reads, since each of six stores reads the head when it meets the volume, when it is asked for a receipt, and when it is told of the claim. Those go through the log, of which this cell did about 200,000 a second.
+[Stores repeated their late reads](bugs/Z320-stores-drowned-a-slow-cell-in-reads.md), so any queue of over 200 ms fed itself. The nine small gateways of the earlier run had probably saved it by being slow: they let launches through no faster than the cell could finish them.
+[Owners were deposed](bugs/Z321-a-slow-cell-deposed-live-owners.md) because their own requests were lost in that crowd.
+
+| Option | Why |
+|---|---|
+| A slower pace of launches | It would hide the loop, which a zone's takeovers or a restart of all stores starts too. |
+| More reads in each entry of the log | It moves the point of collapse, and does not remove it. |
+| Fewer reads for each boot | Each shows something that safety rests on. |
+| **One request for each read, and a window that shrinks** | The load that stores offer then falls when the cell slows. |
+
+For the owners we first thought of ignoring every late reading, and asking again. But a zone that is cut off from the mesh would make its stores' readings late for ever, by their number alone.
+So the owner's time follows the reading's, and no reading is added. We measured the two changes only together. With the first, no request waited long enough to need the second.
+
+### Why takeovers took 3.4 s
+
+We had blamed the wait of two seconds for the dead host's store, which [the power cuts](#power-cuts-on-real-machines) found. That was wrong: 76aff2ec already had that fix, and the times were spread evenly from 0.8 to 3.4 s, with no second peak.
+Nearly all of those takeovers were the zone's, whose bound is 10 s. They wait for the cell, since each costs about 25 reads and three claims. On the machines above, at a tenth of the writes:
+
+| A zone is lost | Takeovers | The last, s |
+|---|---|---|
+| Half of the fleet, before | 6,944 | 2.1 |
+| Half of the fleet, after | 6,924 | 2.7 |
+| The whole fleet, after | 14,109 | 2.9 |
+
+So the smaller window may cost a lost zone half a second. These are single runs, and the voters' hosts withheld about 11 cores in the second, against 5 in the first.

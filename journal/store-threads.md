@@ -56,6 +56,11 @@ It looks at a log's last two records before it searches, and each beat moves its
 
 In a profile of the busy group, switching threads is 17% of the stores' time and the kernel's interrupts 7%. No other function has 2%.
 
+## Disks that stall
+
+Two tests run a whole store on a disk that stalls. With every thread for the disk tied up, it still takes links, hears beats and calls an epoch vacant. That test fails if the eighth thread may leave too.
+The other found that [one volume could take all the readers](bugs/Z322-a-stalled-volume-took-all-of-a-stores-readers.md).
+
 ## What is left
 
 Beats are nearly half of a store's messages, and each wakes it. Half of them go to spares, which need them only to vote on a vacancy.

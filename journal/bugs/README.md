@@ -150,6 +150,9 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z271](Z271-a-store-that-the-cell-refuses-was-counted.md) | The tools counted a revoked or retired store as a copy. | fixed | `a_revoked_host_gets_no_new_volume_and_loses_its_place` |
 | [Z310](Z310-a-slow-start-lost-the-agents-greeting.md) | A program that started slowly never followed its volume out of a drained cell. | fixed | `the_agents_greeting_cannot_come_before_the_volume_listens` |
 | [Z380](Z380-a-host-could-wind-redis-back-with-a-torn-write.md) | A host could wind back the guide's Redis, by cutting one write short. | fixed in the guide, and a documented limit | `the_guides_redis_keeps_the_writes_after_a_torn_transaction` |
+| [Z320](Z320-stores-drowned-a-slow-cell-in-reads.md) | A whole fleet with copies took up to 100 s to boot. | fixed | `a_slow_cell_is_sent_each_read_once_and_only_a_few_at_a_time` |
+| [Z321](Z321-a-slow-cell-deposed-live-owners.md) | Standbys deposed live owners while the cell was slow. | fixed | `a_slow_cell_makes_no_epoch_vacant` |
+| [Z322](Z322-a-stalled-volume-took-all-of-a-stores-readers.md) | One volume's stalled reads kept a store from serving the others' reads and boots. | fixed | `a_stalled_volume_holds_up_no_other_volumes_reads_writes_or_boots` |
 | [K101](K101-a-recovery-from-old-logs.md), [A08](A08-log-cut-short.md), [A17](A17-an-abandoned-founding-is-finished.md), [K03](K03-verdicts-counted-only-the-configs-seats.md), [K30](K30-giving-up-a-cell-forgot-its-revocations.md), [K104](K104-a-revocation-missed-a-cell-that-old-tools-moved-to.md), [K105](K105-a-given-up-cell-gave-a-name-a-second-volume.md), [F62](F62-a-withdrawn-revocation-blocks-a-recovery.md), [X113](X113-an-older-sqlite-added-other-digits-to-an-image.md), [A12](A12-fenced-write-stopped-a-loader.md) | Each needs a fact that no surviving party has, a compromised cell, or a wrong word from the operator. | limits | [The page of limits](../../docs/understand/limits.md) names them. |
 
 ## The work on 0.6

@@ -200,6 +200,7 @@ pub const TO_STORE: Target = Target {
                 ),
             ),
             (0, ToStore::Beat { acked }),
+            (0, ToStore::Waiting),
             (0, ToStore::Substitute),
             (1, ToStore::Locate { volume, head }),
             (1, ToStore::Read { id: 1, volume, file: LOG, offset: 3, length: 100 }),
