@@ -139,3 +139,8 @@ Nearly all of those takeovers were the zone's, whose bound is 10 s. They wait fo
 | The whole fleet, after | 14,109 | 2.9 |
 
 So the smaller window may cost a lost zone half a second. These are single runs, and the voters' hosts withheld about 11 cores in the second, against 5 in the first.
+
+## The full load, again
+
+The question for separate machines is still open: does the full load hold on real disks while hosts and a zone are destroyed, and while 1% of the disks stall? Half of the load needed 84 machines, so the whole needs 167.
+A gateway carried 17,000 writes a second well, so 36 of them leave 24 for that rate after a zone's loss.
