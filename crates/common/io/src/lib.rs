@@ -13,6 +13,8 @@ mod stream;
 #[cfg(test)]
 mod tests;
 mod threads;
+mod trial;
+pub use trial::trial;
 
 pub use address::port_of;
 pub use busy_poll::{Awaited, BusyPoll};

@@ -27,7 +27,8 @@ impl SpareCores {
 
     /// It counts the whole machine's threads against this process's cores, and so errs toward no.
     pub fn are_half_idle(&self) -> bool {
-        self.runnable_threads().is_some_and(|threads| threads <= self.cores / 2)
+        crate::trial("poll", 0) == 1
+            || self.runnable_threads().is_some_and(|threads| threads <= self.cores / 2)
     }
 
     fn runnable_threads(&self) -> Option<usize> {
