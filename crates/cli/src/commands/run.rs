@@ -127,7 +127,10 @@ fn pack_for_dev(args: &mut Args) -> Result<Option<DevMount>> {
     let usage = |why| Err(Failure::usage(why).into());
     let program = match (&args.program, &args.mount.directory) {
         (ProgramArg::Image(path), None) if !path.to_string_lossy().contains('/') => {
-            return usage("choose kv, limiter, sql or vault, or give a path with a `/` in it");
+            return usage(
+                "choose kv, limiter, sql or vault, give a path with a `/` in it, or add --mount \
+                 for an unmodified program",
+            );
         }
         (_, None) => return Ok(None),
         (ProgramArg::Sample(name), _) => Path::new(name),

@@ -2,7 +2,8 @@
 
 use crate::orders::{EnclosureOrder, InnerSocket, ProgramStarted};
 use crate::plan::{MountArgs, MountPlan};
-use serde_json::{Value, json};
+use serde_json::json;
+use std::fmt::Display;
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, TcpStream};
@@ -22,6 +23,8 @@ use tokio::task::spawn_blocking;
 pub const AWAIT_READER: &str = "tallyguard.await-reader";
 /// How long clients get to take their last replies, and the host to take the last line.
 const PARTING_PATIENCE: Duration = Duration::from_secs(5);
+const UNASKED_END: &str = "note: the program has ended, well or badly. Only a client may read its \
+                           output: use `run --show-output` or `proxy --output`";
 /// The gate has its own for connections.
 const THREADS: usize = 2;
 
@@ -43,15 +46,15 @@ pub fn main() -> ! {
 pub fn exit(outcome: Result<(), Error>) -> ! {
     let Err(error) = outcome else { std::process::exit(0) };
     let line = json!({"ok": false, "error": error.code(), "message": error.to_string()});
-    let _ = tell_host(line).recv_timeout(PARTING_PATIENCE);
+    let _ = tell_host(io::stdout(), line).recv_timeout(PARTING_PATIENCE);
     std::process::exit(error.code().exit_code().into())
 }
 
 /// A host that does not read holds nothing up. The result is disconnected once the line is out.
-fn tell_host(line: Value) -> mpsc::Receiver<()> {
-    let (printing, printed) = mpsc::channel();
+fn tell_host(mut to: impl Write + Send + 'static, line: impl Display) -> mpsc::Receiver<()> {
+    let ((printing, printed), line) = (mpsc::channel(), format!("{line}\n"));
     let _ = std::thread::Builder::new().spawn(move || {
-        let _ = io::stdout().write_all(format!("{line}\n").as_bytes());
+        let _ = to.write_all(line.as_bytes());
         drop(printing);
     });
     printed
@@ -109,7 +112,8 @@ impl FileServer {
         }
         let greeting =
             json!({"ok": true, "counter": volume.epoch(), "pid": std::process::id(), "url": url});
-        let greeted = tell_host(greeting);
+        let greeted = tell_host(io::stdout(), greeting);
+        let mut is_end_expected = awaits_reader;
 
         let program = async {
             if awaits_reader {
@@ -123,6 +127,7 @@ impl FileServer {
                     _ = terminate.recv() => EnclosureOrder::Terminate,
                     _ = interrupt.recv() => EnclosureOrder::Interrupt,
                 };
+                is_end_expected = true;
                 // It fails only if the program has ended.
                 let _ = channel::send(&*inside.socket(), &order, &[]);
             }
@@ -146,6 +151,9 @@ impl FileServer {
         };
         let _ = greeted.recv_timeout(PARTING_PATIENCE);
         outcome?;
+        if !is_end_expected {
+            let _ = tell_host(io::stderr(), UNASKED_END).recv_timeout(PARTING_PATIENCE);
+        }
         volume.close().await
     }
 }

@@ -49,6 +49,7 @@ fn neither_the_hosts_user_nor_its_disk_nor_its_logs_have_the_plain_text() {
     let mut quiet = mesh.run_command("bash", "files", &disk);
     let script = "read secret < /data/file; echo $secret; echo $secret >&2; exit 7";
     let told = run(quiet.args(["--mount=/data", "--timeout=120", "--", "-c", script])).ok();
+    assert!(told.stderr.contains("use `run --show-output`"), "{}", told.stderr);
     assert!(!(told.stdout + &told.stderr).contains(SECRET));
     // A client can read what that launch printed, and its files belong to the next user.
     let next = run(&mut shell_on(&mesh, &disk, &[], "[ -O /data/file ] && echo mine")).ok().stderr;
