@@ -6,6 +6,7 @@ mod busy_poll;
 mod clients;
 mod dial;
 mod endpoint;
+mod own_cores;
 mod rate_limit;
 mod socket;
 mod spare_cores;

@@ -58,6 +58,7 @@ pub enum Bug {
     UnconfirmedRead,
     ReplayedReplyAccepted,
     EarlierCheckCounts,
+    CheckConfirmsALaterRead,
     CheckTakesAnyOwner,
     SyncSkipsChanges,
     ReplySkipsChanges,

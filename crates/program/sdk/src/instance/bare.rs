@@ -63,7 +63,7 @@ impl BareInstance {
             phase: Phase::Booting(Box::new(Claimant::new(launch, timeout_ticks))),
             may_renew,
             renewal: None,
-            checks: OwnerChecks::beside(&channel),
+            checks: OwnerChecks::default(),
             channel,
             purpose: launch.purpose,
             calls: 0,
@@ -230,7 +230,7 @@ impl BareInstance {
         match kind {
             CallKind::Read | CallKind::Write => self.demand_confirmation(),
             CallKind::OwnerCheck => {
-                self.checks.send(self.calls + 1, &self.channel, &mut self.outputs)
+                self.checks.send(self.calls + 1, &mut self.channel, &mut self.outputs)
             }
             CallKind::Close => self.ownership.course = Course::Close,
             CallKind::Destroy => self.ownership.course = Course::Destroy,

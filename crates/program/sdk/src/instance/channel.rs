@@ -48,12 +48,14 @@ pub(super) struct MeshChannel {
     moves: u32,
     /// Serials start at a random number and never repeat, so each is its request's nonce.
     next_serial: u64,
+    /// The serials from that one up to this have gone to checks of the owner.
+    after_checks: u64,
     pub next_date: Option<MessageDate>,
     /// The last answer that was timed had queued somewhere. More requests would only lengthen that queue.
     pub is_late: bool,
     /// Every request before this one has been answered or overtaken.
     first_unanswered: u64,
-    /// The serials that dates have jumped over. None was sent, so no reply may name one.
+    /// The serials that dates have jumped over, or checks have taken. No reply on the channel may name one.
     skipped: Vec<Range<u64>>,
     backoff: Backoff,
     resend_due: bool,
@@ -83,6 +85,7 @@ impl MeshChannel {
             former: None,
             moves: 0,
             next_serial: first,
+            after_checks: first,
             next_date: None,
             is_late: false,
             first_unanswered: first,
@@ -112,8 +115,8 @@ impl MeshChannel {
         self.doubt.unwrap_or(Stall::Timeout)
     }
 
-    pub fn session(&self) -> Option<(tallyguard_protocol::ids::Route, &Session)> {
-        Some((self.cell.route, self.session.as_ref()?))
+    pub fn session(&self) -> Option<&Session> {
+        self.session.as_ref()
     }
 
     pub fn sender(&self) -> Option<Sender> {
@@ -149,22 +152,38 @@ impl MeshChannel {
         if !(resend || news && unanswered < most) {
             return false;
         }
-        let dated = self.next_date.take().map(|date| date.put_in_serial(self.next_serial));
-        if let Some(dated) = dated.filter(|&it| it > self.next_serial) {
-            self.skipped.push(self.next_serial..dated);
-            self.next_serial = dated;
-        }
-        let (serial, mut frame) = (self.next_serial, Vec::with_capacity(MAX_FRAME));
+        let unused = self.next_serial.max(self.after_checks);
+        let serial = self.next_date.take().map_or(unused, |date| date.put_in_serial(unused));
+        self.skipped.extend((serial > self.next_serial).then_some(self.next_serial..serial));
+        let mut frame = Vec::with_capacity(MAX_FRAME);
         let command = if self.asks_for_room { ASK_FOR_ROOM } else { command };
         session.seal_request(serial, command, &mut frame);
         out.push_back(Output::Request { route, serial, frame });
-        self.next_serial += 1;
+        self.next_serial = serial + 1;
         self.turned_away = false;
         if self.session.is_none() {
             // No call rests on the former cell's answer.
             self.first_unanswered = self.next_serial;
         }
         self.session.is_some()
+    }
+
+    /// Asks for the head once, and returns the serial. The channel neither waits for that answer nor takes it.
+    /// Nodes would ration a serial that is far below an earlier one, as a replay.
+    pub fn send_check(&mut self, out: &mut Outputs) -> Option<u64> {
+        let (serial, mut frame) =
+            (self.next_serial.max(self.after_checks), Vec::with_capacity(MAX_FRAME));
+        self.session.as_ref()?.seal_request(serial, Command::Head, &mut frame);
+        out.push_back(Output::Request { route: self.cell.route, serial, frame });
+        self.after_checks = serial + 1;
+        Some(serial)
+    }
+
+    /// Whether that request was sent on the channel, and has been neither answered nor overtaken.
+    fn awaits(&self, serial: u64) -> bool {
+        let is_skipped = self.skipped.iter().any(|gap| gap.contains(&serial));
+        (self.first_unanswered..self.next_serial).contains(&serial)
+            && (!is_skipped || Bug::CheckConfirmsALaterRead.is_planted())
     }
 
     /// Tells the cell, once, if `error` is a sign of an attack that it may not have seen.
@@ -253,9 +272,7 @@ impl MeshChannel {
         let reply = session.open_reply(frame).ok()?;
         let latest = self.next_serial.checked_sub(1)?;
         let serial = if Bug::ReplayedReplyAccepted.is_planted() { latest } else { reply.serial };
-        if !(self.first_unanswered..=latest).contains(&serial)
-            || self.skipped.iter().any(|gap| gap.contains(&serial))
-        {
+        if !self.awaits(serial) {
             return None;
         }
         let asked_for_room = std::mem::take(&mut self.asks_for_room);
@@ -350,8 +367,7 @@ impl MeshChannel {
     /// If that answer was no good, the relay is told, so that it takes the resend another way.
     pub fn close_exchange(&mut self, tag: u64, out: &mut Outputs) {
         let is_bad_welcome = std::mem::take(&mut self.has_bad_welcome);
-        let is_bad_reply =
-            !self.turned_away && (self.first_unanswered..self.next_serial).contains(&tag);
+        let is_bad_reply = !self.turned_away && self.awaits(tag);
         let suspects_the_hello = std::mem::take(&mut self.suspects_the_hello);
         if !(is_bad_welcome || is_bad_reply || suspects_the_hello) {
             return;

@@ -1,18 +1,20 @@
 //! Asking the mesh who owns the volume, without waiting for the writes that are under way.
 //!
 //! An answer on the channel overtakes every earlier request, so there a confirmation cannot pass an advance.
-//! A *check* goes beside the channel, with a serial below the channel's first. It is sent once, and its answer
+//! A *check* goes beside the channel, with a serial that the channel then skips. It is sent once, and its answer
 //! can only say yes. The channel takes over whatever is left after a tick, or after any other answer.
 
+use super::Outputs;
 use super::channel::MeshChannel;
-use super::{Output, Outputs};
-use tallyguard_protocol::frame::{Answer, MAX_FRAME};
+use tallyguard_protocol::frame::Answer;
 use tallyguard_protocol::planted::Bug;
-use tallyguard_protocol::record::{Command, VolumeState};
+use tallyguard_protocol::record::VolumeState;
 
-/// A check has the number of its call, and its serial is that far below `base`.
+/// A check has the number of its call.
+#[derive(Default)]
 pub(super) struct OwnerChecks {
-    base: u64,
+    /// The serial and the call of each that is open, oldest first.
+    sent: Vec<(u64, u64)>,
     last: u64,
     /// The mesh has named this owner after each call up to this one began.
     confirmed: u64,
@@ -21,36 +23,23 @@ pub(super) struct OwnerChecks {
 }
 
 impl OwnerChecks {
-    /// The channel must not have sent anything.
-    pub fn beside(channel: &MeshChannel) -> Self {
-        Self { base: channel.next_serial(), last: 0, confirmed: 0, handed_over: 0 }
-    }
-
-    pub fn send(&mut self, call: u64, channel: &MeshChannel, out: &mut Outputs) {
+    pub fn send(&mut self, call: u64, channel: &mut MeshChannel, out: &mut Outputs) {
         self.last = call;
-        if let Some((route, session)) = channel.session() {
-            let (serial, mut frame) = (self.base.wrapping_sub(call), Vec::with_capacity(MAX_FRAME));
-            session.seal_request(serial, Command::Head, &mut frame);
-            out.push_back(Output::Request { route, serial, frame });
-        }
+        self.sent.extend(channel.send_check(out).map(|serial| (serial, call)));
     }
 
     /// Takes any frame. Returns whether the channel must now confirm the owner.
     pub fn hear(&mut self, frame: &[u8], channel: &MeshChannel) -> bool {
         let session = channel.session().filter(|_| self.are_open());
-        let Some(reply) = session.and_then(|(_, it)| it.open_reply(frame).ok()) else {
-            return false;
-        };
-        let call = match Bug::EarlierCheckCounts.is_planted() {
-            false => self.base.wrapping_sub(reply.serial),
-            true => self.last,
-        };
+        let Some(reply) = session.and_then(|it| it.open_reply(frame).ok()) else { return false };
+        let is_answered = |it: &(u64, u64)| it.0 == reply.serial || Bug::EarlierCheckCounts.is_planted();
+        let Some(at) = self.sent.iter().rposition(is_answered) else { return false };
         match reply.answer {
-            _ if call <= self.confirmed || call > self.last => false,
             Answer::VolumeState(VolumeState::Live(record))
                 if channel.owns(&record) || Bug::CheckTakesAnyOwner.is_planted() =>
             {
-                self.confirmed = call;
+                self.confirmed = self.sent[at].1;
+                self.sent.drain(..=at);
                 false
             }
             _ => self.hand_over(),
@@ -61,6 +50,7 @@ impl OwnerChecks {
     pub fn hand_over(&mut self) -> bool {
         let were_open = self.are_open();
         self.handed_over = self.last;
+        self.sent.clear();
         were_open
     }
 
