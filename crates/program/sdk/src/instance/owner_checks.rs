@@ -32,7 +32,8 @@ impl OwnerChecks {
     pub fn hear(&mut self, frame: &[u8], channel: &MeshChannel) -> bool {
         let session = channel.session().filter(|_| self.are_open());
         let Some(reply) = session.and_then(|it| it.open_reply(frame).ok()) else { return false };
-        let is_answered = |it: &(u64, u64)| it.0 == reply.serial || Bug::EarlierCheckCounts.is_planted();
+        let is_answered =
+            |it: &(u64, u64)| it.0 == reply.serial || Bug::EarlierCheckCounts.is_planted();
         let Some(at) = self.sent.iter().rposition(is_answered) else { return false };
         match reply.answer {
             Answer::VolumeState(VolumeState::Live(record))

@@ -5,7 +5,7 @@ use rand::Rng;
 use std::io::ErrorKind;
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::WINDOW;
-use tallyguard_sdk::instance::Purpose;
+use tallyguard_sdk::instance::{Purpose, Ticket};
 use tallyguard_sdk::{Code, Error, Lane};
 
 #[test]
@@ -53,8 +53,8 @@ fn held_and_replayed_replies_confirm_no_later_read() {
     assert!(Bug::UnconfirmedRead.plant(stale_read_is_served));
 }
 
-/// The same for a check of the owner. The held reply is to an earlier check.
-fn stale_check_succeeds() -> bool {
+/// The same, where the held reply is to an earlier check of the owner.
+fn stale_call_succeeds(call: fn(&mut Rig, usize) -> Ticket) -> bool {
     let mut rig = Rig::new(0);
     let old = rig.boot(0).unwrap();
     rig.put(old, "key", "secret").unwrap();
@@ -63,7 +63,7 @@ fn stale_check_succeeds() -> bool {
     rig.programs[old].paused = true;
     rig.boot(0).unwrap();
 
-    let ticket = rig.instance(old).check_owner().unwrap();
+    let ticket = call(&mut rig, old);
     rig.programs[old].paused = false;
     while rig.step_where(|event| matches!(event, Event::Reply(_))) {}
     for reply in rig.programs[old].replies.clone().iter().rev() {
@@ -77,9 +77,40 @@ fn stale_check_succeeds() -> bool {
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "planted bugs need debug assertions")]
 fn held_and_replayed_replies_confirm_no_later_check() {
+    let stale_check_succeeds =
+        || stale_call_succeeds(|rig, old| rig.instance(old).check_owner().unwrap());
     assert!(!stale_check_succeeds());
     assert!(Bug::EarlierCheckCounts.plant(stale_check_succeeds));
     assert!(Bug::CheckTakesAnyOwner.plant(stale_check_succeeds));
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "planted bugs need debug assertions")]
+fn the_answer_to_a_check_confirms_no_later_read() {
+    let stale_read_succeeds = || stale_call_succeeds(|rig, old| rig.start_read(old).1);
+    assert!(!stale_read_succeeds());
+    assert!(Bug::CheckConfirmsALaterRead.plant(stale_read_succeeds));
+}
+
+/// A node rations every request whose serial it has passed, as a replay.
+#[test]
+fn checks_and_writes_count_up_together_and_each_is_sent_once() {
+    let mut rig = Rig::new(0);
+    let program = rig.boot(0).unwrap();
+    let mut tickets = Vec::new();
+    rig.programs[program].requests.clear();
+    for _ in 0..20 {
+        tickets.push(rig.instance(program).check_owner().unwrap());
+        tickets.push(rig.start_put(program, "a", "1"));
+        while rig.step_where(Event::is_disk) {}
+        tickets.push(rig.instance(program).check_owner().unwrap());
+        while rig.step() {}
+    }
+    assert!(tickets.iter().all(|it| matches!(rig.instance(program).outcome(it), Some(Ok(_)))));
+    let serial_of = |frame: &Vec<u8>| rig.cells[0].sessions.open_request(frame).unwrap().0.serial;
+    let mut serials = Vec::from_iter(rig.programs[program].requests.iter().map(serial_of));
+    serials.sort();
+    assert_eq!(serials, Vec::from_iter(serials[0]..serials[0] + 60));
 }
 
 #[test]
