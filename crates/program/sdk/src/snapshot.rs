@@ -1,7 +1,6 @@
 //! One state of a volume, which its holder can go on reading after the call that took it.
 
 use crate::driver::{Driver, RevocableStore};
-use crate::limits::VolumeUsage;
 use crate::segment::{SharedValue, SortedPage};
 use crate::store::Store;
 use crate::{Error, View};
@@ -50,12 +49,12 @@ impl VolumeSnapshot {
         Ok(values)
     }
 
-    /// None if the volume is all in memory.
+    /// What the volume holds at most, with the values that merges have yet to drop. None if it is all in memory.
     ///
     /// # Errors
     /// The one that has ended the instance.
-    pub fn usage_if_large(&self) -> Result<Option<VolumeUsage>, Error> {
-        self.store().map(|store| store.runs().is_layered().then(|| store.usage()))
+    pub fn size_if_large(&self) -> Result<Option<usize>, Error> {
+        self.store().map(|store| store.runs().is_layered().then(|| store.most_bytes()))
     }
 
     /// # Errors

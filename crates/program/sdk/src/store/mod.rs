@@ -137,6 +137,12 @@ impl Store {
         MergedCursor::new(self.tables().map(MemoryTable::walk).chain(self.runs.walks()), bounds)
     }
 
+    /// Unlike [`Self::usage`], it is never too small.
+    pub fn most_bytes(&self) -> usize {
+        self.runs.stored_bytes() as usize
+            + self.tables().map(MemoryTable::live_bytes).sum::<usize>()
+    }
+
     /// Exact until the first freeze. After that a key may count once for each layer that has it.
     pub fn usage(&self) -> VolumeUsage {
         let (values, deletions) = self.runs.entries();

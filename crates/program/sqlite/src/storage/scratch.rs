@@ -8,7 +8,7 @@
 use super::block::{BLOCK, PlainBlock, blocks_in, pieces};
 use super::outbox::{Outbox, StoredWrite};
 use super::read_ahead::ReadAhead;
-use super::sizes::{ALL_SCRATCH_BYTES, BLOCKS_A_PIECE, SCRATCH_BYTES};
+use super::sizes::{ALL_SCRATCH_BYTES, BLOCKS_A_PIECE, LEAST_SCRATCH_LIMIT, SCRATCH_BYTES};
 use super::stored::{DatabaseKeys, Header, StoredPlace};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -17,8 +17,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use tallyguard_sdk::{Error, Volume};
 
-/// A file may always have this much: in the volume, or in memory if the volume never spills.
-const LEAST_LIMIT: usize = 1 << 30;
 /// Enough to sort or copy all of the volume's data, and a bound on a runaway query.
 const MOST_TIMES_THE_VOLUME: usize = 4;
 /// A file may hold this much in memory whatever the others do, so that a large sort fails no small statement.
@@ -118,7 +116,7 @@ impl Scratch {
         }
         let (all, own) = (self.count(), self.counted);
         if !self.space.volume.may_spill() {
-            return check_limit("temporary file", own, LEAST_LIMIT);
+            return check_limit("temporary file", own, LEAST_SCRATCH_LIMIT);
         }
         let must = all > ALL_SCRATCH_BYTES && own > OWN_BYTES;
         if must || own > self.next_try {
@@ -142,13 +140,13 @@ impl Scratch {
     /// Unless it `must`, it does not make a small volume a large one, which that would stay for ever.
     fn overflow_if_it_can(&mut self, must: bool) -> Result<(), Error> {
         let volume = &self.space.volume;
-        let usage = volume.snapshot()?.usage_if_large()?;
+        let size = volume.snapshot()?.size_if_large()?;
         // A write that fills the disk would end the instance, though the program may only have asked to read.
-        let room = if usage.is_some() { 2 } else { 3 } * self.counted;
-        if usage.is_none() && !must || volume.room_on_disk()? < room {
+        let room = if size.is_some() { 2 } else { 3 } * self.counted;
+        if size.is_none() && !must || volume.room_on_disk()? < room {
             return Ok(());
         }
-        let limit = LEAST_LIMIT.max(usage.map_or(0, |it| MOST_TIMES_THE_VOLUME * it.bytes));
+        let limit = LEAST_SCRATCH_LIMIT.max(MOST_TIMES_THE_VOLUME * size.unwrap_or(0));
         let overflow = self.overflow.get_or_insert_with(|| ScratchOverflow::new(volume, limit));
         check_limit("temporary file", self.length as usize, overflow.limit)?;
         overflow.ahead.take();

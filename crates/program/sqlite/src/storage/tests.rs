@@ -254,6 +254,28 @@ fn a_sort_that_outgrows_its_memory_goes_to_the_volume_or_is_refused_for_want_of_
     }
 }
 
+/// Deletions whose values a merge has dropped, as an earlier temporary file leaves them, can bring the estimate to 0.
+#[test]
+fn a_vacuum_fits_though_the_volumes_estimate_of_its_size_is_too_small() {
+    let (mesh, timeout) = (MemoryMesh::new(1), std::time::Duration::from_secs(600));
+    let options =
+        Options { timeout, spills: SpillLimits::scaled_to(4 << 20), ..Options::default() };
+    let volume =
+        blocking::Volume::open(mesh.launch("v"), MemoryDisk::default(), mesh.link(), options);
+    let volume = volume.unwrap().pipelined().clone();
+    let db = open(&volume, "db").unwrap();
+    db.execute_batch(SMALL_CACHE).unwrap();
+    let size = 3 * super::sizes::LEAST_SCRATCH_LIMIT / 2;
+    db.execute_batch(&format!("CREATE TABLE t AS SELECT 1 k, printf('%.{size}c', 'a') v")).unwrap();
+    let before = contents(&db);
+    let delete_absent_keys = |tx: &mut tallyguard_sdk::Transaction| {
+        (0..4000u32).try_for_each(|key| tx.delete(key.to_be_bytes()))
+    };
+    volume.transact(delete_absent_keys).wait().unwrap();
+    db.execute_batch("VACUUM").unwrap();
+    assert_eq!(contents(&db), before);
+}
+
 #[test]
 fn a_deletion_that_a_full_disk_cannot_hold_is_told_so_and_smaller_ones_work() {
     let Rig { mesh, disk, volume, db } = Rig::launch(MemoryMesh::new(1), MemoryDisk::default());
