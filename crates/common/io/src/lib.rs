@@ -6,7 +6,6 @@ mod busy_poll;
 mod clients;
 mod dial;
 mod endpoint;
-mod own_cores;
 mod rate_limit;
 mod socket;
 mod spare_cores;
@@ -14,8 +13,6 @@ mod stream;
 #[cfg(test)]
 mod tests;
 mod threads;
-mod trial;
-pub use trial::trial;
 
 pub use address::port_of;
 pub use busy_poll::{Awaited, BusyPoll};

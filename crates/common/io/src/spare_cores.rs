@@ -1,6 +1,5 @@
 //! Whether the machine has cores that nobody wants.
 
-use crate::own_cores::OwnCores;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::LazyLock;
@@ -13,7 +12,6 @@ pub(crate) struct SpareCores {
     load: File,
     /// What the process's affinity and quota allow.
     cores: usize,
-    own: Option<OwnCores>,
 }
 
 impl SpareCores {
@@ -22,16 +20,14 @@ impl SpareCores {
         static CORES: LazyLock<Option<SpareCores>> = LazyLock::new(|| {
             let cores = std::thread::available_parallelism().ok()?.get();
             let load = (cores >= LEAST_CORES).then(|| File::open("/proc/loadavg"))?.ok()?;
-            Some(SpareCores { load, cores, own: OwnCores::if_confined_to(cores) })
+            Some(SpareCores { load, cores })
         });
         CORES.as_ref()
     }
 
     /// It counts the whole machine's threads against this process's cores, and so errs toward no.
     pub fn are_half_idle(&self) -> bool {
-        crate::trial("poll", 0) == 1
-            || self.runnable_threads().is_some_and(|threads| threads <= self.cores / 2)
-            || self.own.as_ref().is_some_and(OwnCores::were_half_idle)
+        self.runnable_threads().is_some_and(|threads| threads <= self.cores / 2)
     }
 
     fn runnable_threads(&self) -> Option<usize> {
@@ -48,7 +44,7 @@ mod tests {
 
     #[test]
     fn the_thread_that_looks_counts_at_every_look() {
-        let with = |cores| SpareCores { load: File::open("/proc/loadavg").unwrap(), cores, own: None };
+        let with = |cores| SpareCores { load: File::open("/proc/loadavg").unwrap(), cores };
         let (one, plenty) = (with(1), with(1 << 30));
         for _ in 0..3 {
             assert!(!one.are_half_idle() && plenty.are_half_idle());

@@ -24,18 +24,7 @@ pub fn spawn_pool<J: Send + 'static>(
     let queue = Arc::new(Mutex::new(queue));
     for _ in 0..count {
         let (queue, serve) = (queue.clone(), serve.clone());
-        let awake = if name == "volume-disk" { crate::trial("disk", 0) } else { 0 };
-        let next = move || {
-            let (queue, since) = (queue.lock().ok()?, std::time::Instant::now());
-            while (since.elapsed().as_micros() as u64) < awake {
-                if let Ok(job) = queue.try_recv() {
-                    return Some(job);
-                }
-                std::thread::yield_now();
-            }
-            queue.recv().ok()
-        };
-        spawn(name, move || serve(&mut std::iter::from_fn(next)))?;
+        spawn(name, move || serve(&mut std::iter::from_fn(|| queue.lock().ok()?.recv().ok())))?;
     }
     Ok(jobs)
 }

@@ -9,8 +9,6 @@ use std::collections::VecDeque;
 use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
-use std::time::Instant;
-use tallyguard_io::trial;
 use tallyguard_sdk::{Error, Pending};
 
 /// Tells when changes are saved. Clones are of the same file system.
@@ -28,13 +26,7 @@ impl Acks {
     /// Calls `then` once the mesh has acked every change whose call has returned before now, and has
     /// confirmed after now that this instance owns the volume. It never blocks.
     pub fn then(&self, then: impl FnOnce() + Send + 'static) {
-        let reason = [WaitReason::Reply, WaitReason::Sync][trial("nocheck", 0) as usize];
-        let since = Instant::now();
-        let then = move || {
-            note(2, since);
-            then()
-        };
-        if self.0.add_waiter(reason, Box::new(then)) {
+        if self.0.add_waiter(WaitReason::Reply, Box::new(then)) {
             self.0.wake_committer();
         }
     }
@@ -73,29 +65,16 @@ impl HeldWrite<'_> {
     }
 }
 
-/// Appends the count and the mean of the waits for an ack, a check and a reply's release.
-fn note(kind: usize, since: Instant) {
-    static SUMS: std::sync::Mutex<(Option<Instant>, [(u64, u64); 3])> =
-        std::sync::Mutex::new((None, [(0, 0); 3]));
-    let (began, sums) = &mut *SUMS.lock().unwrap();
-    sums[kind] = (sums[kind].0 + 1, sums[kind].1 + since.elapsed().as_micros() as u64);
-    if began.get_or_insert(since).elapsed().as_millis() > 400 {
-        let means = std::mem::take(sums).map(|(count, sum)| (sum / count.max(1)).to_string());
-        let _ = std::fs::write("/dev/shm/tallyguard-trial-waits", means.join("/"));
-        *began = None;
-    }
-}
-
 struct AckFollower<'a> {
     staging: &'a Staging,
     commits: VecDeque<CommitUnderWay>,
     /// With more than one at a time, relays would pace this volume's requests.
-    checks: VecDeque<(CheckNumber, Pending<()>, Instant)>,
+    check: Option<(CheckNumber, Pending<()>)>,
 }
 
 /// Returns why the file system ends.
 pub(crate) fn follow(staging: &Staging) -> Error {
-    let mut follower = AckFollower { staging, commits: VecDeque::new(), checks: VecDeque::new() };
+    let mut follower = AckFollower { staging, commits: VecDeque::new(), check: None };
     let following = std::future::poll_fn(|context| {
         loop {
             match follower.step(context) {
@@ -122,7 +101,7 @@ impl AckFollower<'_> {
         let released = Vec::from_iter(state.waiting.take_released());
         let has_new_commit = self.commits.is_empty() && !state.commits.is_empty();
         self.commits.append(&mut state.commits);
-        let may_check = (self.checks.len() as u64) < trial("checks", 1);
+        let may_check = self.check.is_none();
         let check =
             (may_check && state.waiting.wants_a_check()).then(|| state.waiting.begin_check());
         // Otherwise the end of a call that is under way wakes this thread in time.
@@ -132,7 +111,7 @@ impl AckFollower<'_> {
         drop(state);
 
         if let Some(number) = check {
-            self.checks.push_back((number, self.staging.volume.check_owner(), Instant::now()));
+            self.check = Some((number, self.staging.volume.check_owner()));
         }
         released.into_iter().for_each(|then| then());
         if has_made_room {
@@ -153,7 +132,6 @@ impl AckFollower<'_> {
                 }
                 Poll::Ready(outcome) => {
                     (last, bytes) = outcome.map(|()| (commit.last, bytes + commit.bytes))?;
-                    note(0, commit.since);
                     self.commits.pop_front();
                 }
             }
@@ -163,20 +141,19 @@ impl AckFollower<'_> {
 
     /// The check that has succeeded now, or 0.
     fn poll_check(&mut self, context: &mut Context) -> Result<CheckNumber, Error> {
-        let mut last = 0;
-        while let Some((number, call, since)) = self.checks.front_mut() {
+        while let Some((number, call)) = &mut self.check {
             match Pin::new(&mut *call).poll(context) {
                 Poll::Pending => break,
                 Poll::Ready(Err(why)) if is_passing(&why) => {
                     *call = self.staging.volume.check_owner();
                 }
                 Poll::Ready(outcome) => {
-                    last = outcome.map(|()| *number)?;
-                    note(1, *since);
-                    self.checks.pop_front();
+                    let number = *number;
+                    self.check = None;
+                    return outcome.map(|()| number);
                 }
             }
         }
-        Ok(last)
+        Ok(0)
     }
 }

@@ -162,12 +162,7 @@ impl FuseServer {
 
     /// It has no error to give. After `ENOSYS` the kernel would answer every sync by itself.
     fn sync(&self, reply: ReplyEmpty) {
-        if tallyguard_io::trial("early", 0) == 1 {
-            reply.ok();
-            self.files.acks().when_saved(|| ());
-        } else {
-            self.files.acks().when_saved(|| reply.ok());
-        }
+        self.files.acks().when_saved(|| reply.ok());
         self.turn.await_request();
     }
 }
@@ -370,16 +365,11 @@ impl Filesystem for FuseServer {
         if self.files.is_crowded() {
             self.turn.pass_on();
         }
-        if locked(&self.habit).note_write(ino.0) && tallyguard_io::trial("early", 0) == 0 {
+        if locked(&self.habit).note_write(ino.0) {
             let held = self.files.write_held(ino.0, offset, data);
             answer!(self, reply, held, |it| it.when_saved(move || reply.written(length)));
         } else {
-            answer!(self, reply, self.files.write(ino.0, offset, data), |()| {
-                reply.written(length);
-                if tallyguard_io::trial("eager", 0) == 1 && (offset + u64::from(length)) % 4096 != 0 {
-                    self.files.acks().when_saved(|| ());
-                }
-            });
+            answer!(self, reply, self.files.write(ino.0, offset, data), |()| reply.written(length));
         }
     }
 

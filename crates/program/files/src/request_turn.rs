@@ -43,13 +43,6 @@ impl RequestTurn {
         HELD.with_borrow_mut(|held| {
             let HeldRequestTurn(_, waits) = held.get_or_insert_with(|| self.take());
             let Some(device) = self.device.get() else { return };
-            let (since, awake) = (std::time::Instant::now(), tallyguard_io::trial("fuse", 0));
-            while (since.elapsed().as_micros() as u64) < awake {
-                if poll(&mut [PollFd::new(device, PollFlags::IN)], Some(&Default::default())) != Ok(0) {
-                    return;
-                }
-                std::thread::yield_now();
-            }
             // If it fails, the read that follows does the waiting.
             let _ = waits.wait(Awaited::Stream, None, |limit| {
                 let limit = limit.and_then(|it| it.try_into().ok());

@@ -24,7 +24,6 @@ pub(crate) type VolumeCall = Pin<Box<dyn Future<Output = Result<(), Error>> + Se
 /// A commit that the volume has taken.
 pub(crate) struct CommitUnderWay {
     pub call: VolumeCall,
-    pub since: std::time::Instant,
     pub last: ChangeNumber,
     pub bytes: usize,
 }
@@ -249,7 +248,6 @@ impl Staging {
         if staged.is_empty() {
             return Ok(());
         }
-        let since = std::time::Instant::now();
         let call = self.volume.transact(|tx| {
             if adds_nothing {
                 tx.mark_as_deletion();
@@ -265,7 +263,7 @@ impl Staging {
         let (was_full, last, bytes) =
             (!state.has_room(self.pace), state.last_staged, bytes_of(&committed));
         let call = Box::pin(async { call.await.map(drop) });
-        state.commits.push_back(CommitUnderWay { call, last, bytes, since });
+        state.commits.push_back(CommitUnderWay { call, last, bytes });
         (state.last_committed, state.staged_bytes, state.staged_growth) = (last, 0, 0);
         state.unacked_bytes += bytes;
         let wakes = state.follower.wakes_for_a_commit;

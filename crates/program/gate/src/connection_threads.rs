@@ -46,9 +46,8 @@ pub(crate) async fn accept_for_ever<F: Future<Output = io::Result<()>> + Send + 
 async fn start_threads() -> io::Result<Vec<ConnectionThread>> {
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
     let awake = if cores >= LEAST_CORES_TO_STAY_AWAKE { GAP_IN_A_BURST } else { Duration::ZERO };
-    let awake = Duration::from_micros(tallyguard_io::trial("awake", awake.as_micros() as u64));
     let mut threads = Vec::new();
-    for _ in 0..(cores / 2).clamp(1, tallyguard_io::trial("threads", MOST_THREADS as u64) as usize) {
+    for _ in 0..(cores / 2).clamp(1, MOST_THREADS) {
         let (tell, told) = oneshot::channel();
         let has_work = Arc::new(Notify::new());
         let watched = has_work.clone();

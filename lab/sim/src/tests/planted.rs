@@ -93,7 +93,6 @@ fn checks_of_the_owner_break_no_promise_and_a_wrong_one_is_caught() {
     let run = |seed| run_with(seed, |rng| Plan { checks_owners: true, ..Plan::draw(rng) });
     (0..40).for_each(|seed| assert_eq!(run(seed).violation, None, "seed {seed}"));
     is_caught_when_run(run, SEEDS, Bug::EarlierCheckCounts, "not_fenced");
-    is_caught_when_run(run, SEEDS, Bug::CheckConfirmsALaterRead, "not_fenced");
     is_caught_when_run(run, SEEDS, Bug::CheckTakesAnyOwner, "not_fenced");
 }
 
