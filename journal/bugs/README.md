@@ -149,6 +149,8 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z274](Z274-an-owner-that-carried-on-could-not-move-back.md) | An owner that had carried on after a recovery never followed its volume back to that cell. | fixed | `an_owner_that_has_carried_on_follows_its_volume_away_and_back` |
 | [Z271](Z271-a-store-that-the-cell-refuses-was-counted.md) | The tools counted a revoked or retired store as a copy. | fixed | `a_revoked_host_gets_no_new_volume_and_loses_its_place` |
 | [Z310](Z310-a-slow-start-lost-the-agents-greeting.md) | A program that started slowly never followed its volume out of a drained cell. | fixed | `the_agents_greeting_cannot_come_before_the_volume_listens` |
+| [Z350](Z350-nodes-took-checks-for-replays.md) | Nodes took a mounted program's checks of its owner for replays, and rationed them. | fixed | `checks_and_writes_count_up_together_and_each_is_sent_once` |
+| [Z351](Z351-a-vacuum-made-a-volume-look-empty.md) | After a `VACUUM`, a large volume estimated its size at 0, and limited its temporary files by that. | the limit is fixed | `a_vacuum_fits_though_the_volumes_estimate_of_its_size_is_too_small` |
 | [Z380](Z380-a-host-could-wind-redis-back-with-a-torn-write.md) | A host could wind back the guide's Redis, by cutting one write short. | fixed in the guide, and a documented limit | `the_guides_redis_keeps_the_writes_after_a_torn_transaction` |
 | [Z320](Z320-stores-drowned-a-slow-cell-in-reads.md) | A whole fleet with copies took up to 100 s to boot. | fixed | `a_slow_cell_is_sent_each_read_once_and_only_a_few_at_a_time` |
 | [Z321](Z321-a-slow-cell-deposed-live-owners.md) | Standbys deposed live owners while the cell was slow. | fixed | `a_slow_cell_makes_no_epoch_vacant` |

@@ -25,6 +25,6 @@ pub const KEPT_JOURNAL_BYTES: u64 = or_in_tests(1 << 20, 10 << 10) as u64;
 /// What all of a volume's temporary files hold in memory together.
 pub const ALL_SCRATCH_BYTES: usize = or_in_tests(96 << 20, 2 << 20);
 /// A temporary file may always have this much: in the volume, or in memory if the volume never spills.
-pub const LEAST_SCRATCH_LIMIT: usize = or_in_tests(1 << 30, 16 << 20);
+pub const LEAST_SCRATCH_LIMIT: usize = or_in_tests(1 << 30, 20 << 20);
 /// How many blocks are read together, for a reader that goes in order.
 pub const MOST_BLOCKS_AHEAD: u64 = or_in_tests(256, 12) as u64;

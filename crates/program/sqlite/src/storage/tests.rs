@@ -269,7 +269,7 @@ fn a_vacuum_fits_though_the_volumes_estimate_of_its_size_is_too_small() {
     db.execute_batch(&format!("CREATE TABLE t AS SELECT 1 k, printf('%.{size}c', 'a') v")).unwrap();
     let before = contents(&db);
     let delete_absent_keys = |tx: &mut tallyguard_sdk::Transaction| {
-        (0..4000u32).try_for_each(|key| tx.delete(key.to_be_bytes()))
+        (0..16_000u32).try_for_each(|key| tx.delete(key.to_be_bytes()))
     };
     volume.transact(delete_absent_keys).wait().unwrap();
     db.execute_batch("VACUUM").unwrap();
