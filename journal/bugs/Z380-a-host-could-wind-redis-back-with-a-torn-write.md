@@ -23,6 +23,6 @@ These were considered, and none closes the hole.
 |---|---|
 | Hold no piece that ends on a page | Any reply or timer still commits that piece, and the host controls both. |
 | Commit a `write` only as a whole | A request does not say whether more of its call follows. |
-| Open appended files for direct I/O | A write of over 1 MiB is still split, and a host can make Redis's batches that large by pausing it. |
+| Open appended files for direct I/O | A write of over 1 MiB is still split, and a host can make Redis's batches that large by pausing it. It was [built all the same](../mount.md#whole-appends), since it keeps smaller appends whole. |
 
 **Tests.** `the_guides_redis_keeps_the_writes_after_a_torn_transaction` and `limit_redis_by_itself_loses_the_writes_after_a_torn_transaction`. They cut the log with `truncate`, since where a write is split depends on the kernel.

@@ -3,6 +3,7 @@
 //! Nothing changes behind the kernel's back, so it may cache for as long as it likes. It must not
 //! keep writes, which would lose their order. Locks stay in the kernel.
 
+use crate::appends::{DirectAppends, asks_for_a_sync, only_appends};
 use crate::calls::{AttributeChanges, FileSystem, NewFile, Replacing};
 use crate::change::{FileError, FileResult, require};
 use crate::format::{
@@ -24,7 +25,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 const CACHED_FOR: Duration = Duration::from_secs(1 << 30);
-/// One request is one change. The kernel also splits shorter writes, as at the end of a page that it has not read.
+/// One request is one change. The kernel also splits shorter writes, unless they are [`DirectAppends`].
 const MAX_WRITE: u32 = 1 << 20;
 /// In blocks. No write fails for want of room, so the program is never told of a shortage.
 const CLAIMED_ROOM: u64 = 1 << 32;
@@ -32,6 +33,8 @@ const CLAIMED_ROOM: u64 = 1 << 32;
 const READ_AHEAD_KIB: usize = 4096;
 /// As many as the kernel has reads ahead under way.
 const THREADS: usize = 16;
+const CACHED_HANDLE: FileHandle = FileHandle(0);
+const APPENDING_HANDLE: FileHandle = FileHandle(1);
 
 pub struct FuseServer {
     files: Arc<FileSystem>,
@@ -44,6 +47,7 @@ pub struct FuseServer {
     next_handle: AtomicU64,
     habit: Mutex<SyncHabit>,
     turn: Arc<RequestTurn>,
+    appends: Arc<DirectAppends>,
 }
 
 /// A request to a file system that has ended is never answered. Then the thread waits for its turn to take another.
@@ -63,12 +67,12 @@ macro_rules! answer {
 
 impl FuseServer {
     pub fn new(files: Arc<FileSystem>, launch: u32) -> Self {
-        let (lookups, listings, next_handle, habit, turn) = Default::default();
-        Self { files, launch, lookups, listings, next_handle, habit, turn }
+        let (lookups, listings, next_handle, habit, turn, appends) = Default::default();
+        Self { files, launch, lookups, listings, next_handle, habit, turn, appends }
     }
 
     /// The kernel must check permissions, whoever makes the mount.
-    pub fn config() -> Config {
+    fn config() -> Config {
         let mut config = Config::default();
         config.mount_options = vec![MountOption::DefaultPermissions, MountOption::NoAtime];
         (config.acl, config.n_threads) = (SessionACL::All, Some(THREADS));
@@ -80,9 +84,24 @@ impl FuseServer {
     pub fn serve(self, device: OwnedFd, mut read_ahead: File) -> io::Result<()> {
         let watched = device.try_clone()?;
         self.turn.device.get_or_init(|| watched);
-        let session = Session::from_fd(self, device, SessionACL::All, Self::config())?;
+        let session =
+            self.begin(|server| Session::from_fd(server, device, SessionACL::All, Self::config()))?;
         read_ahead.write_all(READ_AHEAD_KIB.to_string().as_bytes())?;
         session.run()
+    }
+
+    /// Makes a mount of its own, for tests.
+    pub fn mount(self, at: &Path) -> io::Result<Session<Self>> {
+        self.begin(|server| Session::new(server, at, &Self::config()))
+    }
+
+    fn begin(
+        self,
+        open: impl FnOnce(Self) -> io::Result<Session<Self>>,
+    ) -> io::Result<Session<Self>> {
+        let (appends, files) = (self.appends.clone(), Arc::downgrade(&self.files));
+        let session = open(self)?;
+        appends.start(session.notifier(), files).map(|()| session)
     }
 
     fn stored(&self, id: u32) -> OwnerNumber {
@@ -93,7 +112,7 @@ impl FuseServer {
         let id = |owner| if let OwnerNumber::Other(id) = owner { id } else { self.launch };
         FileAttr {
             ino: INodeNo(number),
-            size: inode.size,
+            size: self.appends.shown_size(number, inode.size),
             blocks: inode.size.div_ceil(512),
             atime: inode.accessed,
             mtime: inode.modified,
@@ -200,7 +219,7 @@ fn inode_kind(kind: FileType, device: u32) -> InodeKind {
 }
 
 /// What is left out answers `ENOSYS`, and the kernel then does without: it makes a file with `mknod`,
-/// opens and closes one by itself, and has no extended attributes.
+/// closes one by itself, and has no extended attributes.
 impl Filesystem for FuseServer {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         // The kernel would finish such a write without the sync that `O_DSYNC` asks for.
@@ -330,8 +349,13 @@ impl Filesystem for FuseServer {
         answer!(self, reply, renamed, |()| reply.ok());
     }
 
-    fn open(&self, _: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
-        reply.error(Errno::ENOSYS);
+    fn open(&self, _: &Request, _: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        let keep = FopenFlags::FOPEN_KEEP_CACHE;
+        match only_appends(flags) {
+            true => reply.opened(APPENDING_HANDLE, keep | FopenFlags::FOPEN_DIRECT_IO),
+            false => reply.opened(CACHED_HANDLE, keep),
+        }
+        self.turn.await_request();
     }
 
     fn read(
@@ -353,11 +377,11 @@ impl Filesystem for FuseServer {
         &self,
         _: &Request,
         ino: INodeNo,
-        _: FileHandle,
+        handle: FileHandle,
         offset: u64,
         data: &[u8],
         _: WriteFlags,
-        _: OpenFlags,
+        flags: OpenFlags,
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
@@ -365,7 +389,12 @@ impl Filesystem for FuseServer {
         if self.files.is_crowded() {
             self.turn.pass_on();
         }
-        if locked(&self.habit).note_write(ino.0) {
+        let is_held = locked(&self.habit).note_write(ino.0);
+        if handle == APPENDING_HANDLE {
+            let is_held = is_held || asks_for_a_sync(flags);
+            let staged = self.appends.write(&self.files, (ino.0, offset), data, is_held);
+            answer!(self, reply, staged, |finish| finish(reply));
+        } else if is_held {
             let held = self.files.write_held(ino.0, offset, data);
             answer!(self, reply, held, |it| it.when_saved(move || reply.written(length)));
         } else {

@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 
 mod acks;
+mod appends;
 mod calls;
 mod change;
 mod contents;

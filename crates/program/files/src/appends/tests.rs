@@ -1,0 +1,77 @@
+//! Appends through a real mount.
+
+use crate::{CommitPace, FileSystem, FuseServer};
+use rustix::fs::OFlags;
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+use tallyguard_sdk::Volume;
+use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
+
+/// Runs `test` on the path of an empty file. Nothing is committed unless somebody waits for it.
+fn with_a_mount(test: impl FnOnce(&Path, &FileSystem, &Volume)) {
+    let volume = MemoryMesh::new(1).open("files", &MemoryDisk::default()).unwrap();
+    let pace = CommitPace { interval: Duration::from_secs(3600), ..CommitPace::default() };
+    let files = Arc::new(FileSystem::open(volume.pipelined().clone(), pace).unwrap());
+    let folder = tempfile::tempdir().unwrap();
+    let _mounted = match FuseServer::new(files.clone(), 0).mount(folder.path()) {
+        Ok(session) => session.spawn().unwrap(),
+        Err(why) => return writeln!(std::io::stderr(), "SKIPPED: cannot mount: {why}").unwrap(),
+    };
+    File::create(folder.path().join("log")).unwrap();
+    test(&folder.path().join("log"), &files, volume.pipelined());
+}
+
+fn appender(path: &Path, flags: OFlags) -> File {
+    File::options().append(true).custom_flags(flags.bits().cast_signed()).open(path).unwrap()
+}
+
+/// A crash keeps each change whole or not at all.
+#[test]
+fn an_append_across_pages_is_one_change() {
+    with_a_mount(|path, files, _| {
+        let (mut log, mut whole) = (appender(path, OFlags::empty()), Vec::new());
+        for (length, is_synced) in [(4000, true), (200, true), (9000, false), (1_000_000, true)] {
+            let (before, bytes) = (files.last_change(), vec![length as u8 | 1; length]);
+            log.write_all(&bytes).unwrap();
+            assert_eq!(files.last_change(), before + 1, "{length} bytes");
+            whole.extend(bytes);
+            is_synced.then(|| log.sync_data().unwrap());
+        }
+        assert!(fs::read(path).unwrap() == whole);
+    });
+}
+
+#[test]
+fn an_append_that_asks_for_a_sync_has_reached_the_volume_when_it_returns() {
+    with_a_mount(|path, _, volume| {
+        for (flags, text) in [(OFlags::DSYNC, b"first"), (OFlags::SYNC, b"other")] {
+            appender(path, flags).write_all(text).unwrap();
+            let stored = volume.scan("fs/b").wait().unwrap();
+            assert!(stored.iter().any(|(_, block)| block.ends_with(text)));
+        }
+    });
+}
+
+#[test]
+fn readers_that_follow_a_file_see_each_append_and_no_cached_zeros() {
+    const LENGTH: usize = 300 * 70;
+    with_a_mount(|path, _, _| {
+        let follow = || {
+            let (file, mut at, mut buffer) = (File::open(path).unwrap(), 0, [0; 1000]);
+            while at < LENGTH {
+                let length = file.read_at(&mut buffer, at as u64).unwrap();
+                assert!(!buffer[..length].contains(&0), "zeros after byte {at}");
+                at += length;
+            }
+        };
+        std::thread::scope(|threads| {
+            (0..3).for_each(|_| drop(threads.spawn(follow)));
+            let mut log = appender(path, OFlags::empty());
+            (0..LENGTH / 70).for_each(|_| log.write_all(&[1; 70]).unwrap());
+        });
+    });
+}
