@@ -63,3 +63,16 @@ def test_a_cursor_takes_little_memory_and_survives_other_statements(launch: Laun
         "        return sum([k async for k, _ in a.stream(query.format(5000))])",
     )
     assert python("asyncio.run(total())") == 12_502_500
+
+
+def test_a_stream_of_long_rows_takes_little_memory(launch: Launch) -> None:
+    python = launch(timeout=120).run(
+        "import asyncio, tallyguard.aio",
+        f"query = '{ROWS.format(300)} SELECT k, zeroblob(1 << 20) FROM n'",
+        "async def total():",
+        "    async with await tallyguard.aio.Volume(Volume.open()).connect('db') as a:",
+        "        return sum([k async for k, _ in a.stream(query)])",
+        f"before = {PEAK_MIB}",
+    )
+    assert python("asyncio.run(total())") == 45_150
+    assert python(f"({PEAK_MIB}) - before") < 100

@@ -100,6 +100,7 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z291](Z291-a-promoted-standby-does-not-wait-for-its-mirror.md) | A promoted standby on a mirror fences the owner, and is then refused. | fixed | `a_promoted_standby_on_a_mirror_boots_or_fences_nobody` |
 | [Z292](Z292-a-spill-can-fail-when-another-fills-the-disk.md) | A spill can end its instance when another program fills the disk. | fixed | `nor_does_a_spill_and_no_write_is_lost_meanwhile` |
 | [Z340](Z340-a-hung-read-outlasted-its-timeout.md) | A call whose read of a segment hung outlasted its timeout. | fixed | `every_call_whose_read_hangs_ends_as_unavailable_and_the_volume_goes_on` |
+| [Z341](Z341-a-stream-took-2000-long-rows-at-once.md) | An `asyncio` stream took 2,000 rows at once, however long they were. | fixed | `test_a_stream_of_long_rows_takes_little_memory` |
 | [Z293](Z293-a-repeated-log-proved-no-ack.md) | After deletions on a full disk, a recovery that lost them went unnoticed. | fixed | `a_recovery_that_loses_such_launches_revives_no_key` |
 | [Z66](Z66-a-copy-at-a-running-nodes-path.md) | A copy at a running node's data path is an old disk. | fixed | `a_recovery_does_not_take_the_copy_that_a_running_node_was_given_for_its_log` |
 | [Z67](Z67-a-copy-of-a-log-of-0.6-resumes.md) | A copy of a log of 0.6 resumes. | documented limit | `limit_a_copy_of_a_log_of_0_6_resumes_and_a_recovery_from_the_original_loses_writes` |

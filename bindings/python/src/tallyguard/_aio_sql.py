@@ -142,7 +142,7 @@ class Connection:
             return _given(cursor)
 
         cursor = await self._start(begin)
-        while rows := await self._start(lambda: _given(cursor.fetchmany(_ROWS_AT_ONCE))):
+        while rows := await self._start(lambda: _given(cursor._fetch_some(_ROWS_AT_ONCE))):
             for row in rows:
                 yield row
 

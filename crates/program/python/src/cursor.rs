@@ -115,6 +115,13 @@ impl PyCursor {
         Self::fetch(this, size.unwrap_or_else(|| this.get().arraysize()))
     }
 
+    /// Like `fetchmany`, but it ends with the engine's batch, which is short if the rows are long.
+    fn _fetch_some<'py>(this: &Bound<'py, Self>, most: usize) -> PyResult<Vec<Bound<'py, PyAny>>> {
+        let mut made = Self::fetch(this, 1)?;
+        made.append(&mut Self::fetch_from_a_batch(this, most.saturating_sub(1))?);
+        Ok(made)
+    }
+
     fn fetchall<'py>(this: &Bound<'py, Self>) -> PyResult<Vec<Bound<'py, PyAny>>> {
         Self::fetch(this, usize::MAX)
     }
