@@ -83,6 +83,34 @@ cost a filter, as it always did in the oldest run. The last cannot change the co
 With values of 1 MiB and 256 gets in flight, the process peaked at 516 and 534 MiB. Each answer was copied as soon as it was found, beside the cache's own block. A get of over 16 KiB now shares
 that block until its caller takes the value, and the same work peaked at 372 MiB. Gets of different cold values still hold one block each.
 
+## The interfaces with longer values
+
+These are from `scripts/bench-large 200 LENGTH --milliseconds 500`, in records a second. Each is one run on a crowded machine, so only gaps of several times mean anything. With one copy, most of
+the 200 MB fit the cache.
+
+| | 10 KB: one caller | Many | Scan | Load | 1 MiB: one caller | Many | Scan | Load |
+|---|---|---|---|---|---|---|---|---|
+| Key-value, Rust | 2,500 | 63,000 | 98,000 | 11,000 | 650 | 2,500 | 1,300 | 81 |
+| C | 1,400 | 52,000 | 58,000 | 6,900 | 400 | 1,400 | 360 | 74 |
+| Python | 1,700 | 6,200 | 46,000 | 8,900 | 330 | 480 | 220 | 79 |
+| `asyncio` | 1,600 | 26,000 | 40,000 | 6,600 | 240 | 870 | 210 | 75 |
+| `kv` | 1,600 | 19,000 | | 14,000 | 84 | 150 | | 84 |
+| Rust, with three copies | 1,800 | 27,000 | 40,000 | 4,700 | 150 | 210 | 230 | 32 |
+| Sealed SQL, Rust | 2,200 | 120,000 | 87,000 | 14,000 | 160 | 350 | 520 | 40 |
+| C | 2,400 | 25,000 | 72,000 | 12,000 | 140 | 380 | 510 | 76 |
+| Python | 1,600 | 6,800 | 62,000 | 9,700 | 200 | 400 | 480 | 97 |
+| `asyncio` | 1,200 | 4,600 | 42,000 | 9,800 | 180 | 380 | 360 | 95 |
+| `sql` | 920 | 21,000 | | 6,300 | 120 | 210 | | 110 |
+| Rust, with three copies | 940 | 4,200 | 16,000 | 5,300 | 85 | 130 | 150 | 43 |
+| `asyncio`, with three copies | 400 | 1,500 | 7,300 | 4,600 | 58 | 100 | **1** | 48 |
+| Plain SQLite, Rust | 74,000 | 86,000 | 110,000 | 13,000 | 1,800 | 4,200 | 1,500 | 79 |
+| Python | 55,000 | 34,000 | 34,000 | 7,000 | 900 | 520 | 460 | 71 |
+
+The worst gap was that scan, which was [a bug](bugs/Z341-a-stream-took-2000-long-rows-at-once.md) and is fixed. Apart from a lone caller's wait for the mesh, the worst that is left is **SQL's reads from many callers
+with three copies**, at a twentieth to a thirtieth of plain SQLite's rate. We took no profile. Each page is a block by itself, and a blocking caller fetches one at a time. With one copy, SQL's rows of 1 MiB are read at a twelfth of its rate.
+
+No enclave passed 437 MiB, which `kv` took with three copies. With 600 MB of 10 KB values and three copies, the key-value interfaces peaked at 279 to 374 MiB. They were not timed at 10 GB.
+
 ## What is left
 
 - Sealed SQL's point queries stay under half of plain SQLite's rate. Each page that SQLite's own cache of 2 MiB lacks is a search of the runs.
