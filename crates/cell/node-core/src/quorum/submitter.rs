@@ -15,7 +15,9 @@ use tallyguard_protocol::ids::{MemberId, VolumeId};
 use tallyguard_protocol::planted::{Bug, Size};
 
 /// Bounds on one submission, so that applying it holds up no round for long.
-const MAX_WAITERS: Size = Size { usual: 1024, shrunk: 2 };
+const MAX_ITEMS: Size = Size { usual: 1024, shrunk: 2 };
+/// Most reads add no item, and cost only their answers. A takeover brings dozens of them.
+const MAX_WAITERS: Size = Size { usual: 4096, shrunk: 4 };
 const MAX_FROZEN: Size = Size { usual: 2048, shrunk: 1 };
 /// The first repeat goes through the other voters too, so it comes soon.
 const FIRST_RESEND: Timeout = Timeout { millis: 20, round_trips: 2 };
@@ -202,13 +204,20 @@ impl<T> Submitter<T> {
             operations: Vec::new(),
             events: std::mem::take(&mut self.events),
         };
-        let mut waiters = Vec::new();
-        for (waiter, tip) in self.queue.drain(..self.queue.len().min(MAX_WAITERS.get())) {
+        let (mut taken, mut items) = (0, 0);
+        for (waiter, tip) in self.queue.iter().take(MAX_WAITERS.get()) {
+            let tip = tip.filter(|&tip| !state_machine.is_past(waiter.volume(), tip));
+            let (operation, alarm) = (waiter.operation(), waiter.alarm());
+            items += usize::from(tip.is_some() || operation.is_some() || alarm.is_some());
+            if items > MAX_ITEMS.get() {
+                break;
+            }
             submission.tips.extend(tip.map(|tip| (waiter.volume(), tip)));
-            submission.operations.extend(waiter.operation());
-            submission.events.extend(waiter.alarm().filter(|it| !state.events.contains(it)));
-            waiters.push(waiter);
+            submission.operations.extend(operation);
+            submission.events.extend(alarm.filter(|it| !state.events.contains(it)));
+            taken += 1;
         }
+        let waiters = self.queue.drain(..taken).map(|(waiter, _)| waiter).collect();
         report_frozen(&mut submission, state, tips);
         if drain_is_due {
             self.drain =
@@ -242,5 +251,30 @@ fn report_frozen(submission: &mut Submission, state: &State, tips: &Tips) {
         }
         submission.tips.extend(tips.get(volume).map(|tip| (volume, tip)));
         submission.progress.reported = index;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::Ballot;
+    use tallyguard_protocol::ids::{Digest, Hash};
+
+    #[test]
+    fn only_the_waiters_that_add_to_a_submission_fill_it() {
+        let share_an_entry = |tip| {
+            let state_machine = StateMachine::new(State::blank_at(crate::LEVEL));
+            let mut submitter = Submitter::<()>::new(MemberId(Default::default()));
+            for ticket in 0..5000 {
+                let (volume, nonce) = (VolumeId(Default::default()), Hash([0; 32]));
+                submitter.push(Waiter::Inspector { volume, nonce, ticket }, tip);
+            }
+            let flight = submitter.compose(&state_machine, &Tips::default(), Duration::ZERO);
+            flight.map(|it| (it.waiters.len(), it.submission.tips.len(), submitter.queue.len()))
+        };
+        assert_eq!(share_an_entry(None), Some((4096, 0, 904)));
+        let ballot = Ballot { moves: 0, epoch: 1 };
+        let unfolded = Tip { ballot, counter: 2, digest: Digest::EMPTY };
+        assert_eq!(share_an_entry(Some(unfolded)), Some((1024, 1024, 3976)));
     }
 }
