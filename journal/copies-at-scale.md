@@ -144,3 +144,30 @@ So the smaller window may cost a lost zone half a second. These are single runs,
 
 The question for separate machines is still open: does the full load hold on real disks while hosts and a zone are destroyed, and while 1% of the disks stall? Half of the load needed 84 machines, so the whole needs 167.
 A gateway carried 17,000 writes a second well, so 36 of them leave 24 for that rate after a zone's loss.
+
+**It holds, but the waits miss their bounds.** These are single runs of 348a39cd's code for stores and the cell, built without link-time optimization, one after another on one cell. Six machines of 8 cores ran the cell, 36 of 4 the gateways,
+and 167 of 8 the fleet, with twelve store processes and one disk each. Every run had 40,000 programs, 80,000 standbys, 2,000 stores and 400,000 writes a second.
+
+| Run | Writes acked | Takeovers: their number, p99 and last, s | Three copies, s | p50, p99, p99.9 and longest, ms |
+|---|---|---|---|---|
+| `bad-disks.toml` | 36,009,287 | None | | 14, 116, 578, 1,838 |
+| `host-loss.toml` | 47,997,427 | 1,221: 1.42, 1.51 | 31 | 17, 97, 578, 1,894 |
+| `zone-loss.toml`, with the zone's two voters and twelve gateways | 48,002,692 | 13,333: 8.9, 9.45 | 35 | 16, 148, 840, 4,007 |
+| For 70 s: 1% of the disks slow throughout, 41 hosts lost, and then a zone's hosts | 28,008,930 | 14,059: 3.9, 4.9 | 37 | 15, 3,572, 7,766, 8,398 |
+
+The waits are those of programs whose own host was not lost. **No write failed or was lost, no live owner was fenced, and every volume booted at the end** on restarted stores.
+The fleet booted in 8 to 12 s, five times. The first of those was followed by no run, because our start signal came late.
+
+A lost host's store is frozen and its directory deleted. The zone's voters and gateways were frozen within 40 ms of its hosts, and never came back. Their kernels still took packets.
+
+| What the runs show | How we know |
+|---|---|
+| The machines set the tails. | Two syncs and two round trips took 12 to 24 ms at the median, and 22 to 45 at the p99, before any load. In `bad-disks.toml`, the 117 machines whose hosts withheld under half a core had a p99 of 43 ms, and the other 50 had 326. All three copies shared one machine, so no zone could answer for a starved one. |
+| A slow disk added nothing that we can see. | Of those 117, the 41 with a slow disk had a p99 of 42 ms and a p99.9 of 68. The 76 with none had 43 and 75. That noise is too large to confirm the bound of 50 ms. |
+| With a zone gone, a slow disk does delay writes. | Two copies are left, and both are needed. Nineteen of the twenty machines with a slow disk had no wait over 3 s. On the other, the writes came faster than that disk took them, and waited up to 8.4 s. |
+| Stores are cheap. | They used 300 cores in all, and the disks did 3 million writes a second. |
+| A zone's takeovers wait for the cell's log. | With two voters gone, the cell answered 75,000 reads a second, with half of its cores idle. The takeovers asked for 654,000 reads and 68,000 claims. |
+
+### More reads in each entry
+
+The question for separate machines: is it the 1,024 waiters of a submission that hold a zone's takeovers to 9 s? That takes the real cell with two voters frozen, and the whole fleet on modelled disks.
