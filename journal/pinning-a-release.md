@@ -47,4 +47,7 @@ The stored mesh has one cell, with stores and the new kinds of manifest and of e
 The volume with segments was chosen from 800 lengths of one run of writes, by printing the list of runs of each: about one in fifty ends inside a merge. The database was made with the real sizes,
 since the crate's own tests shrink a map, which is part of the format.
 
+Four changes were planted, and each failed its new fixture: a seventh probe of the filter, another mark for a block's second place, two swapped kinds of inode, and another version of a store's manifests.
+No older fixture noticed the first two.
+
 A store's `checked` file has no fixture. One that cannot be read only makes the store hash its segments again.

@@ -18,3 +18,4 @@ Fetches were paced by rounds, but checks were not. The SDK never gives two hashe
 A store that lacks something still asks its peers in each round, and a peer whose bytes fail is told to check them. Such an owner can so cause one reading a second, as it could by asking for it.
 
 **Tests.** `an_owner_that_gives_one_file_two_hashes_has_it_read_once_for_each`, and the input itself in `nothing_that_a_fuzzer_has_found_comes_back`. The target now fails on any input that causes 10,000 jobs, so it needs no timeout.
+From that input, 2.5 million more runs of the target found nothing.
