@@ -58,7 +58,7 @@ up to 1.5 MiB of them together, and leaves the last ones in the cache for the ne
 
 ## At 10 GB
 
-**The target is missed.** Key-value reads ran at 356,000 and 389,000 a second, and sealed SQL's at 229,000, beside plain SQLite's 984,000. That is 0.36 to 0.40 of its rate, and 0.23. Random updates ran at 449,000 and 520,000 beside its 34,000.
+**At first the target was missed.** Key-value reads ran at 356,000 and 389,000 a second, and sealed SQL's at 229,000, beside plain SQLite's 984,000. That is 0.36 to 0.40 of its rate, and 0.23. Random updates ran at 449,000 and 520,000 beside its 34,000.
 The four engines shared one disk, and had 190 s each. That was too short for redb both times, on the two cores that it was given, and for both SQL engines the first time.
 
 SQLite lost nothing from 1 GB to 10 GB, since its inner pages are small and it checks nothing. We lost two fifths, and guessed that the indexes no longer fit the cache.
@@ -77,6 +77,17 @@ These are for each `get` of one reader of eight, in two phases of 100,000. The m
 
 We tried the second change first, and alone it gave 1.07 blocks and 16 to 18 µs. It is off with copies, where a second read costs a round trip. The first makes an absent key cost an index and a block where it
 cost a filter, as it always did in the oldest run. The last cannot change the count, so that difference shows how much runs vary, and its gain is within the noise. Blocks of 8 KiB were not tried.
+
+With all three changes, one run at 10 GB on a quiet machine met the target. The three engines ran at once on one disk, with ten cores each. The example now loads in batches of 2 MB, which lets redb finish.
+
+| Records a second | Updates | Reads, first 2 s | The next 2 s | Peak, MiB |
+|---|---|---|---|---|
+| Key-value | 198,000 | 564,000 | 637,000 | 381 |
+| Plain SQLite | 2,400 | 801,000 | 983,000 | 142 |
+| redb | 15,000 | 400,000 | 406,000 | 299 |
+
+That is 0.70 and 0.65 of SQLite's rate, or 0.57 of its earlier run's. The first two engines' 4 s of updates probably met redb's load on the disk. By itself, `one_volume` updated 430,000 a second for 160 s.
+The old code was not run beside the new, and sealed SQL was not run again.
 
 ## Long values in flight
 
