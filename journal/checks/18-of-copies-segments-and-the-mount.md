@@ -58,4 +58,4 @@ As an ordinary user with a clean clone, `demo` passed at b3b0c64d. So did 367 te
 ## Not checked
 
 P198 and P209 against a store that lies, P211, P212, P216 to P222, P227 to P230, P237 and P239 to P241 were not judged. P231 to P236 have only their bugs' scripts.
-[Another check](of-the-mount-and-large-sql.md) has the mount, SQL and full disks. The changes to large volumes' reads and full disks that came after 63f5362f were not in any run.
+[Another check](of-the-mount-and-large-sql.md) has the mount, SQL and full disks, and [a third](of-reads-and-mounted-redis.md) has reads and Redis. The changes to large volumes' reads and full disks that came after 63f5362f were not in any run.
