@@ -249,6 +249,17 @@ fn no_outage_of_the_mesh_starts_a_takeover() {
 }
 
 #[test]
+fn a_slow_mesh_that_answers_the_owner_after_the_stores_starts_no_takeover() {
+    holds(|world| {
+        let (_, host) = world.serve()?;
+        world.mesh.down_until = world.now + ms(4000);
+        world.cut(host, MESH, world.now + ms(6000));
+        world.expect_no_takeover()?;
+        world.expect_no_takeover()
+    });
+}
+
+#[test]
 fn one_store_that_is_cut_off_or_lies_starts_no_takeover() {
     holds_only_without(Bug::OneStoreCallsItVacant, "changed hands", |world| {
         let (_, host) = world.serve()?;
