@@ -160,7 +160,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [What a write costs a store](store-threads.md) | Where do its CPU and wake-ups go, and which thread should use the disk? |
 | | [The store](stores.md) | How does a party with no key vouch for a copy, mend it from hostile peers, and know when to give it up? |
 | | [Slow host disks](slow-host-disks.md) | What does a slow disk do to a volume with one copy? |
-| | [Copies under load](copies-at-scale.md) | What do lost hosts, slow disks and real power cuts do to three copies? |
+| | [Copies under load](copies-at-scale.md) | What do lost hosts, slow disks, real power cuts and a whole fleet's boot do to three copies? |
 | | [Hostile stores](hostile-stores.md) | How can each attack on copies be shown to have teeth, and what could a hostile host use up? |
 | | [The scrub](scrub.md) | How often can a store hash its files? |
 | | [Large volumes in the benchmark](benchmark-large-volumes.md) | Why did the fleet run late when it cloned 100 MB? |

@@ -58,7 +58,7 @@ and one machine's disk does 30,000.
 For that the benchmark had to run real stores. The real core on a real directory, in the fleet's own threads, would have been less work. But it would have left out the links and the store's threads, which are most of its cost,
 and a large volume's merges would have been hashed three times on the fleet's thread. So each store is the product's process, and the benchmark plays its platform.
 
-**The answer is half a yes.** The disks and the stores carried the full load, and nothing was lost. But no run at the full load had good waits, and the faults ran only at half of it.
+**The first answer was half a yes,** and [the second](#the-full-load-again) came later. The disks and the stores carried the full load, and nothing was lost. But no run at the full load had good waits, and the faults ran only at half of it.
 All runs are of 76aff2ec, built without link-time optimization. Each fleet machine had two groups, so twelve stores shared its disk, and their links did not leave it. Six machines of 8 cores ran the cell.
 
 | Run | Fleet machines | Gateways | What happened |
@@ -120,7 +120,7 @@ A boot costs about 22 reads, since each of six stores reads the head when it mee
 | Option | Why |
 |---|---|
 | A slower pace of launches | It would hide the loop, which a zone's takeovers or a restart of all stores starts too. |
-| More reads in each entry of the log | It moves the point of collapse, and does not remove it. |
+| More reads in each entry of the log | It moves the point of collapse, and does not remove it. We [did it later](#more-reads-in-each-entry), for takeovers. |
 | Fewer reads for each boot | Each shows something that safety rests on. |
 | **One request for each read, and a window that shrinks** | The load that stores offer then falls when the cell slows. |
 
@@ -145,7 +145,7 @@ So the smaller window may cost a lost zone half a second. These are single runs,
 The question for separate machines is still open: does the full load hold on real disks while hosts and a zone are destroyed, and while 1% of the disks stall? Half of the load needed 84 machines, so the whole needs 167.
 A gateway carried 17,000 writes a second well, so 36 of them leave 24 for that rate after a zone's loss.
 
-**It holds, but the waits miss their bounds.** These are single runs of 348a39cd's code for stores and the cell, built without link-time optimization, one after another on one cell. Six machines of 8 cores ran the cell, 36 of 4 the gateways,
+**It holds, but the waits miss their bounds.** These are single runs of 28bbb7c1 with the changes of 95515a78 and 348a39cd, built without link-time optimization, one after another on one cell. Six machines of 8 cores ran the cell, 36 of 4 the gateways,
 and 167 of 8 the fleet, with twelve store processes and one disk each. Every run had 40,000 programs, 80,000 standbys, 2,000 stores and 400,000 writes a second.
 
 | Run | Writes acked | Takeovers: their number, p99 and last, s | Three copies, s | p50, p99, p99.9 and longest, ms |
@@ -164,10 +164,25 @@ A lost host's store is frozen and its directory deleted. The zone's voters and g
 |---|---|
 | The machines set the tails. | Two syncs and two round trips took 12 to 24 ms at the median, and 22 to 45 at the p99, before any load. In `bad-disks.toml`, the 117 machines whose hosts withheld under half a core had a p99 of 43 ms, and the other 50 had 326. All three copies shared one machine, so no zone could answer for a starved one. |
 | A slow disk added nothing that we can see. | Of those 117, the 41 with a slow disk had a p99 of 42 ms and a p99.9 of 68. The 76 with none had 43 and 75. That noise is too large to confirm the bound of 50 ms. |
-| With a zone gone, a slow disk does delay writes. | Two copies are left, and both are needed. Nineteen of the twenty machines with a slow disk had no wait over 3 s. On the other, the writes came faster than that disk took them, and waited up to 8.4 s. |
+| With a zone gone, a slow disk does delay writes. | Two copies are left, and both are needed. Nineteen of the twenty machines with a slow disk had no wait over 3 s. The other had 12,000 writes a second, and their waits grew to 8.4 s until the zone returned. |
 | Stores are cheap. | They used 300 cores in all, and the disks did 3 million writes a second. |
 | A zone's takeovers wait for the cell's log. | With two voters gone, the cell answered 75,000 reads a second, with half of its cores idle. The takeovers asked for 654,000 reads and 68,000 claims. |
 
 ### More reads in each entry
 
 The question for separate machines: is it the 1,024 waiters of a submission that hold a zone's takeovers to 9 s? That takes the real cell with two voters frozen, and the whole fleet on modelled disks.
+
+A submission took 1,024 waiters, whatever they added to it. But once a dead owner's last write is in the log, a read of its volume adds nothing. Now 1,024 that add something, and 4,096 in all, share one.
+Six machines of 8 cores ran the cell, 18 of 3 the gateways, and 20 of 8 the whole fleet, at half of the writes. Each run had a new cell, and lost a zone with its two voters and six gateways. Only the node's build differed, and the two took turns.
+
+| Three runs of each | Before | After |
+|---|---|---|
+| The last of 13,333 takeovers, s | 6.6, 4.5, 5.9 | 3.3, 6.4, 3.0 |
+| The p99 of the other programs' writes, ms | 220, 200, 143 | 232, 485, 163 |
+| Cores that the voters' hosts withheld meanwhile | 4, 2, 4 | 3, 8, 2 |
+
+**It seems to be,** though the machines' noise is as large as the gain, and the others' waits may have grown a little. The full load on real disks has not been run with this change.
+These runs stopped waiting for mending three seconds after the zone's return, and one of the earlier build ended with a volume that was not yet seen to have three copies.
+
+What is left is the number of reads. Both standbys try for each volume, each try has four stores read the head, and a store also polls while no owner beats.
+One run of `host-loss.toml` at a scale of 0.01, on a crowded machine, had a takeover of 6 s that nine more did not repeat. We do not know why.

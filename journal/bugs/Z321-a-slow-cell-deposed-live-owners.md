@@ -10,4 +10,4 @@ In a cell whose answers took seconds, no owner could meet that. A store could no
 
 **Cost.** An owner that is cut off from the mesh alone keeps its volume that much longer, if the cell is slow or has just been down.
 
-**Test.** `a_slow_cell_makes_no_epoch_vacant`
+**Test.** `a_slow_cell_makes_no_epoch_vacant`, and the simulator's `a_slow_mesh_that_answers_the_owner_after_the_stores_starts_no_takeover`
