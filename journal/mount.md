@@ -18,6 +18,20 @@ So the library uses two calls that the SDK hides from its documentation, `unless
 
 `pjdfstest` passes 382 cases and skips 16. The model test uses a real directory as its model, and boots a copy of the disk and the cell after every call.
 
+### Whole appends
+
+A host [wound Redis back](bugs/Z380-a-host-could-wind-redis-back-with-a-torn-write.md) by killing it between the two requests into which the kernel had split a short append.
+A file that is opened only to append now bypasses the kernel's cache, so that an append of up to 256 pages of memory is one request. A longer one is still split, and so the guide keeps its script.
+
+| What that costs | What the server does |
+|---|---|
+| The kernel no longer syncs for `O_DSYNC`. | It holds such a write until its ack. |
+| Older kernels keep a cached last page, whose zeros a reader would then see. | A thread of its own has the page dropped, and the file shows its old size until then. On a thread that takes requests, that could wait for a read which nobody is left to serve. |
+| Each `open` is now a request. | Nothing. It was not timed. |
+
+Taking out the direct I/O, or the hold, fails a test. Taking out the dropping of pages fails none on Linux 7.3, which seems to do that itself, and no older kernel was tried.
+Appends, overwrites, truncations and maps on 24 threads also gave the same bytes as a plain directory, in 36,000 steps.
+
 ## Privacy
 
 | Choice | Instead of | Why |
@@ -49,6 +63,7 @@ That instance can have no change acked and can say nothing, and a limiter's sync
 | `SyncSkipsChanges`, `ReplySkipsChanges`, `HeldWriteSkipsItself` | A model of the waiting list, which tries every order of three changes, three waiters and a successor. Also the model test with a crash after each call. |
 | `ReplyJoinsAnEarlierCheck` | The first of those |
 | `EarlierCheckCounts`, `CheckTakesAnyOwner` | The simulator, and a test that replays replies |
+| `CheckConfirmsALaterRead` | The same, though the simulator takes minutes |
 | The gate holds nothing (by hand) | Four of the gate's tests, and the paused Redis, which answered from its memory. Kills, full disks and power cuts did not, since Redis syncs before it answers. |
 | A truncation or an unlink leaves no mark (by hand) | The model test with crashes |
 
@@ -95,8 +110,45 @@ The commits "Try checks of the owner that pass writes, and held writes" and the 
 | Two confirmations at once | `pgbench -N`, `GET` | 3,898, 59,453 | 4,612, 32,310 | No |
 | Four at once | `GET` | 55,493 | 21,367 | No: the agent then paces its packets |
 
-Holding gains Redis nothing under load. Its append starts inside a page, so the kernel sends it as two requests, and the server cannot know that the first is not the whole call.
-`FOPEN_DIRECT_IO` would send one, but we did not trust older kernels to keep it coherent with the page cache. One connection for all of a proxy's clients was not built, since by the roofline it could close neither gap.
+Holding gained Redis nothing under load, since the kernel then sent its append as two requests. One connection for all of a proxy's clients was not built, since by the roofline it could close neither gap.
+
+### What each wait costs
+
+In rounds to the mesh, these waits are in series:
+
+| | Writes, W | Confirmations, C | Rounds that the promise needs |
+|---|---|---|---|
+| A turn of Redis's loop | 1, during which Redis does nothing | 1.5 for each reply, beside the next turn | One W and one C |
+| A transaction of `pgbench -N` | 1.5, since PostgreSQL has one write of its log under way | 7.5 | One W and five C |
+
+The commit "Try switches for each wait of a mounted program" has a switch for each row below, and `scripts/trial-mount`. Figures are calls a second, and the medians of three runs on a quiet machine.
+One row's runs differ by up to 30%. W was 1.7 ms under both loads, and C 0.4 ms for Redis and 0.55 for PostgreSQL.
+
+| Variant | `SET`, 1 client | `SET`, 200 | `pgbench -S` | `pgbench -N` | Kept |
+|---|---|---|---|---|---|
+| The plain disk | 2,430 | 64,100 | 76,600 | 10,500 | |
+| The mount, as it was | 406 | 25,600 | 40,600 | 4,770 | |
+| Two checks at once | 415 | 28,200 | 25,500 | 4,870 | No |
+| A commit starts at the write, and not at its sync | 419 | 25,200 | 38,200 | 4,370 | No |
+| No reply waits for a check | 447 | 27,400 | 69,700 | 7,060 | No: it only bounds the gain |
+| A sync returns at once | 508 | 40,200 | 38,600 | 3,630 | No: it breaks the promise |
+| Nodes, agent and SDK poll whatever the machine's load. C falls to 0.14 ms for Redis. | 413 | 27,500 | 22,200 | 4,600 | No |
+| Also the gate and the proxy, for 3 ms, with eight more cores | 540 | 29,700 | 23,100 | 5,830 | No |
+| Also the FUSE and disk threads, and the commit starts at the write | 561 | 32,400 | 23,600 | 6,000 | No: over a dozen threads then spin |
+
+**The surprise was that reads got slower whenever checks got quicker or more.** Every such row has about 1,800 checks a second. We had blamed the agent's pacing. In truth [nodes rationed the checks as replays](bugs/Z350-nodes-took-checks-for-replays.md),
+which is now fixed. On a crowded machine, 80,000 Redis calls had 77 to 225 checks shed before, in seven runs, and none after. Their rates there were too noisy to compare.
+So the rows with polling or two checks understate their gain, and should be tried again. The commit "Count checks of the owner up with the channel's requests" also has an untimed rule by which a process that is
+confined to some cores polls when those are idle, whatever the others do.
+
+**A sync that returns at once** is the only variant that meets Redis's target with room to spare, at 63%. But the promise says that every synced change is in every later boot, and a limiter judges a guess after that sync.
+It would also cost PostgreSQL a quarter, since every reply then waits for the log.
+
+**A reply could rest on any confirmation that began after its request,** such as the ack of its own sync. That would keep requests and answers linearizable, and gain at most the fifth row: 43% for Redis and 67% for PostgreSQL, so it meets neither target.
+It is also weaker than the promise. A client that waits on a fenced program, as for a lock or a message, would get an answer that another client had caused after the takeover.
+Counting from the last request of any client would close that, but under load there is always a later one.
+
+So no sound change that we found reaches PostgreSQL's 81%. Redis's 50% needs a W of about 1.3 ms, which only the last row came near.
 
 ### Why the prototype's reads lost 40%
 
