@@ -199,7 +199,7 @@ impl fmt::Display for LinkRefusal {
             Self::NotOwner => "the mesh names another owner",
             Self::Frozen => "the store's files prove that the mesh has lost writes",
             Self::Destroyed => "the volume is destroyed",
-            Self::DiskFailed => "the store's disk has failed or has lost files",
+            Self::DiskFailed => "the store's disk is full, has failed, or has lost files",
             Self::BadRequest => "the store was sent a message that breaks its rules",
             Self::GroupIsReplaced => "the volume has gone to a later group of stores",
         })
