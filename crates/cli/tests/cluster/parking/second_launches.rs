@@ -60,6 +60,8 @@ fn lose_a_voter_in_a_swap(
         nodes[2].kill();
         let was_reached = then(&mesh, nodes);
         load.progress(20);
+        // The other seats have restarted with quick disks, so this one would count as unhealthy.
+        test_node::delay_syncs(&nodes[1].process().unwrap(), Duration::ZERO).unwrap();
         nodes[2].start().unwrap();
         all_can_park(&mesh);
         assert_kept(&mesh, &load.stop_unharmed());

@@ -166,6 +166,8 @@ fn an_owner_that_has_carried_on_follows_its_volume_away_and_back() {
     mesh.sign_into("first", "kv", "");
     let mut running = mesh.launch("first", "kv", "60").booted();
     mesh.recover();
+    // This write may get its counter before the program hears of the recovery.
+    running.put("key", "in doubt");
     assert_eq!(generation_of(running.put("key", "carried on")), 1);
     for recovers_meanwhile in [false, true] {
         mesh.move_away("kv");
