@@ -51,6 +51,8 @@ def test_no_pragma_at_all_reaches_the_next_user(start: Start) -> None:
         "def read(name):",
         "    with engine.connect() as db: return list(db.connection.execute(f'PRAGMA {name}'))",
         "def leaks(name, value, route):",
+        # A new connection, since some pragmas leave `temp` in the old one's `database_list`.
+        "    engine.dispose()",
         "    before = read(name)",
         "    with suppress(Exception), engine.connect() as db:",
         "        (db.exec_driver_sql, db.connection.execute)[route](f'PRAGMA {name} = {value}')",
