@@ -47,8 +47,17 @@ No bound, seed or workload changed, and no call is skipped. But the last two of 
 | | `bad-disks.toml` | p99.999: 16 | 0.2 |
 | | `three-copies.toml` | p99: 18, 14, 4.8 | 9.3, 1.3, 0.3 |
 
-Every full run met its bounds, but only `three-copies.toml` had three runs. The same build and seed can still be 0.2 or 10 ms late at the p99, and we do not know why. In the zone's run, seven of the twenty threads had 93% of the turns over 8 ms.
+Every full run met its bounds, but only `three-copies.toml` had three runs. The same build and seed can still be 0.2 or 10 ms late at the p99, for [a reason that we found later](#beats-in-step). In the zone's run, seven of the twenty threads had 93% of the turns over 8 ms.
 That run's slowest 0.1% waited 46 ms, of which 31 were on the fleet's side of the gateway and 9 between the gateway and the node.
+
+### Beats in step
+
+Three more runs of `bad-disks.toml`, at 6c1846b7, all missed: their p99.999 was 51, 83 and 373 ms. The first was 12 ms late throughout. A profile of such a run showed most threads busy for 15 to 30 ms at a stretch, exactly every 250 ms, with beats.
+The benchmark set a late beat's successor for the present moment. So one stall of over 250 ms, as while the fleet boots, put all of a thread's 500 programs in step for the rest of the run. Real programs each have their own clock.
+A beat now keeps its phase, and no fewer are sent. In two runs of 30 s on a noisy machine, the fleet was then 1.0 and 1.6 ms late at the p99, against 11 in one run before.
+
+That does not explain the other two misses. One had a single wait of 107 ms with no stall noted. In the other, a fleet thread stood still twice for over 200 ms, three seconds into the hottest host's stall.
+Three short runs of that stall under a profiler did not show it again. The stores run on those threads, so it may be the product's.
 
 ## The full load on real disks
 

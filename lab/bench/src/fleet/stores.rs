@@ -36,6 +36,12 @@ const READER_TICK: Duration = Duration::from_millis(25);
 /// How long an attempt to reach a silent host takes to fail.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// It keeps its phase. Or one long stall of a shard would put all its programs' beats in step for good.
+fn next_beat(due: Duration, now: Duration) -> Duration {
+    let missed = now.saturating_sub(due).div_duration_f64(BEAT_INTERVAL) as u32;
+    due + BEAT_INTERVAL * (missed + 1)
+}
+
 /// What an instance asks of the network to its stores, and what comes back.
 pub enum LinkEvent {
     Start(StoreInbox),
@@ -250,7 +256,7 @@ impl Context<'_> {
             (_, None) => unreachable!("the network is started first"),
             (LinkEvent::Beat(due), Some(inbox)) => {
                 inbox.tick();
-                self.set_beat((due + BEAT_INTERVAL).max(self.now), from);
+                self.set_beat(next_beat(due, self.now), from);
             }
             (event, Some(inbox)) => {
                 if let LinkEvent::Down(id) = event {
@@ -392,5 +398,18 @@ impl Context<'_> {
             }
             self.stores.fleet.finish_job_at(end, host, job);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn beats_stay_spread_out_after_a_stall() {
+        let millis = Duration::from_millis;
+        assert_eq!(next_beat(millis(10), millis(12)), millis(260));
+        let after_a_stall = [10, 100].map(|due| next_beat(millis(due), millis(1050)));
+        assert_eq!(after_a_stall, [1260, 1100].map(millis));
     }
 }
