@@ -50,9 +50,17 @@ The judge demands that no answer is older than one given before its request, and
 The drivers were wrong three times. One gave a held reply as a replay, and so was not holding it. One reported the least state that a batch of gets might show as its answer. A second model read both corrections.
 The third time, three nodes filled the 400 MB that they shared, and said so.
 
+## After the last changes
+
+Each change to the product from aa6be6ef to a6609c2f was read. The Redis history then ran again at a6609c2f, with new seeds, one copy and three, and short and long values.
+Those four runs of 200 s gave 134,850 answers from 178 launches, and all held. Only the one with three copies and long values spilled.
+
+Once appends were whole, Redis without the guide's script also withstood the short write of Z380. A standby replaced an owner that was cut off from the mesh ten times in ten, and Redis acked again after 2.5 to 3.6 s on a crowded machine.
+
 ## What was not tried
 
 - Quotas of ext4 and XFS, and reads that hang. The kernel had neither those quotas nor the device mapper.
 - Moves between cells, drains, spares and the proxy, under these loads.
 - SQL, which was only read, and repeated short logs on real processes.
+- Z380 with over 1 MB in one write, to which Redis without the script is still open. The tests cut its log with `truncate` instead.
 - Stores that lie in their messages. Here only their files were forged.
