@@ -74,3 +74,19 @@ All of it is 523 minutes of processor time, or over 16 minutes of 32 cores. So o
 - Nextest hides the output of a test that passes, and so hid which tests had been skipped. The script now takes those lines from the record of the run.
 - `cargo test --doc` overrides `doctest = false`, and tried to compile the C library's examples as Rust.
 - The test of the recovery checklist gave `recover` one second to open a cell, and failed at a load of over 200. Only the runs that are to give up now have that timeout.
+
+## Back towards 20 minutes
+
+Copies, segments and the mount brought it to 22 minutes, and 615 of processor time. These are each step's seconds of processor time in one run before and one after. The second run shared its cores with other work.
+
+| Change | Step | Before | After |
+|---|---|---|---|
+| Level 3 for the simulator, the node's core and the protocol, with no LTO. Two sweeps by themselves took 28% less. | The simulator | 14,493 | 11,874 |
+| | Building the tests | 2,768 | 3,023 |
+| The lints build macros and C sources unoptimized | The lints | 1,867 | 1,264 |
+
+That crowded run also showed three tests that could fail by chance. In each the test was wrong, and a second reader found its replacement as strict.
+
+- A test of parking left a delay on one node's disk after the other two had restarted without theirs. The cell then rightly counted as unhealthy.
+- A test of carrying on asserted the generation of a write that can get its counter before the program hears of the recovery.
+- A test of pragmas took them in a set's order. Two of them leave `temp` in `database_list`, which then looked like a leak if it came next.

@@ -54,10 +54,10 @@ That run's slowest 0.1% waited 46 ms, of which 31 were on the fleet's side of th
 
 Three more runs of `bad-disks.toml`, at 6c1846b7, all missed: their p99.999 was 51, 83 and 373 ms. The first was 12 ms late throughout. A profile of such a run showed most threads busy for 15 to 30 ms at a stretch, exactly every 250 ms, with beats.
 The benchmark set a late beat's successor for the present moment. So one stall of over 250 ms, as while the fleet boots, put all of a thread's 500 programs in step for the rest of the run. Real programs each have their own clock.
-A beat now keeps its phase, and no fewer are sent. In two runs of 30 s on a noisy machine, the fleet was then 1.0 and 1.6 ms late at the p99, against 11 in one run before.
+A beat now keeps its phase, so a stalled thread sends one beat fewer for each program. In two runs of 30 s on a noisy machine, the fleet was then 1.0 and 1.6 ms late at the p99, against 11 in one run before.
 
 That does not explain the other two misses. One had a single wait of 107 ms with no stall noted. In the other, a fleet thread stood still twice for over 200 ms, three seconds into the hottest host's stall.
-Three short runs of that stall under a profiler did not show it again. The stores run on those threads, so it may be the product's.
+Three short runs of that stall under a profiler did not show it again, and in the one that we examined no thread's work grew during the stall. But the stores run on those threads, so it may be the product's.
 
 ## The full load on real disks
 
