@@ -197,7 +197,7 @@ That build had the halved pace, which fits the last, and today's is slower still
 
 ## The result
 
-06f2550b ran the whole day three times. [The manual](../docs/understand/performance.md#on-one-machine) has the table. No call failed, and **the target is missed in each run**: the p99.999 was 241, 50.4 and 57.6 ms.
+06f2550b ran the whole day three times. [The earlier figures](earlier-figures.md#release-05-on-one-machine) have the table. No call failed, and **the target is missed in each run**: the p99.999 was 241, 50.4 and 57.6 ms.
 The host withheld 567 s from the first, whose longest wait also passed 200 ms.
 
 1,184 writes may take over 50 ms. In the other two runs, 1,455 and 5,206 did. These are the waits over 40 ms.

@@ -27,7 +27,7 @@ for damage and the disk for room. Those were not timed apart.
 ## Takeovers
 
 `cargo bench --bench takeover -- 1,1,2 255,16,2 255,1000,2` ran on 0.5 and on 6c0911b5 in turn, three times each, on the same kind of machine. The host withheld at most 1.4 s
-from a run. [The manual](../docs/understand/performance.md#services) has the figures of 0.6. These are those of 0.5, in ms without an ack.
+from a run. [The earlier figures](earlier-figures.md#interfaces-and-services-of-releases-05-and-06) include those of 0.6. These are those of 0.5, in ms without an ack.
 
 | Volume | A cold boot | A launch beside the owner | A standby is promoted | A standby's primary is killed |
 |---|---|---|---|---|

@@ -1,6 +1,6 @@
 # Figures of earlier builds
 
-These were measured on releases 0.2 and 0.3, and on early builds of 0.5, which is "this release" below. [The manual](../docs/understand/performance.md) has today's figures,
+The last sections are of releases 0.5 and 0.6. The others were measured on releases 0.2 and 0.3, and on early builds of 0.5, which is "this release" below. [The manual](../docs/understand/performance.md) has today's figures,
 and [the scorecards](scorecards.md) say which targets were met.
 
 ## On separate machines
@@ -271,3 +271,151 @@ Rust's and C's are from [the later runs](#against-release-04), in which they mad
 
 Between `BEGIN` and `COMMIT`, each `execute` takes a round trip and holds the write lock meanwhile. So 64 connections make only about 550 such transactions a second,
 and a load by one `execute` for each row takes as long as that many gets. Use [`executemany`, `stage` or a closure](../docs/write/sqlite.md#what-is-confirmed-and-when).
+
+## Release 0.5 on separate machines
+
+The machines had 8 cores each. Their network was a tunnel in user space, with round trips of 2 ms. Each fleet machine ran one gateway and
+[one part of the benchmark](../lab/bench/README.md#on-many-machines). Their hosts were crowded, and a few starved machines set the p99 of all writes. So the tables also give the median machine's.
+
+One cell served [Keyhold](../docs/understand/concepts.md#keyhold) for 8 s, on five machines, with 16 more for the fleet. The hosts' disks were modelled. The releases ran in turn, and no write failed.
+
+| Release | Median machine's p50, ms | Its p99 | p99 of all writes |
+|---|---|---|---|
+| 0.4 | 8.8, 9.7, 9.0 | 12, 16, 13 | 13, 20, 15 |
+| 0.5 | 8.3, 7.3, 7.2, 7.2 | 13, 11, 11, 10 | 14, 12, 14, 26 |
+
+Ten cells on 50 machines served `ten-cells.toml`, which is 400,000 programs and 4,000,000 writes a second. A tenth of the programs had real disks, on 32 machines. The rest were
+bare sessions, on 24. No write failed, and the longest waits were 1.3 to 2.3 s, with or without the outage.
+
+| Load | Median machine's p50, ms | Its p99 | p99 of all writes |
+|---|---|---|---|
+| Keyhold on one of the cells, with real disks | 8.7, 6.5, 7.5 | 17, 12, 17 | 22, 16, 180 |
+| Ten cells | 9.2, 8.2, 7.4 | 22, 16, 14 | 561, 54, 20 |
+| Ten cells, while a zone's 20 nodes lose power for 20 s | 8.3 | 21 | 34 |
+
+This picture shows all the writes of that last run.
+
+![The p50, the p99 and the longest wait in each second, while ten cells lose a zone](ten-cells.svg)
+
+When one whole cell lost power, only its own writes failed. Its recovery took 1.9 s with the root keys at hand. Its 40,000 programs then booted within 1.3 s, with every acked write.
+[The journal](separate-machines.md) has each run.
+
+## Release 0.5 on one machine
+
+Releases 0.4 and 0.5 ran in turn on 32 cores, for 4 or 5 s after a warm-up of 2. The nodes really synced, and the hosts' disks were modelled. No write failed.
+The machine's host withheld 405, 28 and 2 s of processor time from the three rounds, so the first shows a starved machine and the last a quiet one.
+
+```sh
+b() { taskset -c 0-30 tallyguard bench workloads/keyhold.toml "$@"; }
+b --scale 0.25 --mesh-cores 12 --gateways 4
+b --mesh-cores 14 --gateways 8
+b --scale 5 --mesh-cores 14 --gateways 0 --host-disk none --threads 16
+```
+
+| Writes a second | Release | p50, ms | p99, ms | CPU-µs a write | `fleet_late_p99_ms` |
+|---|---|---|---|---|---|
+| 100,000 | 0.4 | 4.0, 3.3, 3.3 | 8.0, 5.1, 4.9 | 47, 38, 39 | 1.0, 0.2, 0.2 |
+| | 0.5 | 2.3, 1.8, 1.8 | 5.4, 2.9, 2.8 | 40, 40, 38 | 0.6, 0.2, 0.2 |
+| 400,000 | 0.4 | 63, 14, 5.2 | 203, 78, 41 | 20, 23, 23 | 124, 22, 3.3 |
+| | 0.5 | 37, 2.9, 3.0 | 125, 6.1, 5.4 | 23, 21, 21 | 14, 0.2, 0.3 |
+| 2,000,000 | 0.4 | 57, 7.0, 6.3 | 309, 15, 12 | 4.9, 4.8, 4.7 | 95, 0.8, 0.6 |
+| | 0.5 | 15, 3.9, 3.2 | 159, 7.7, 5.5 | 5.1, 5.3, 5.3 | 68, 0.4, 0.3 |
+
+Each release ran its own benchmark, with [the same allocator settings](fleet-cost.md). At 400,000, part of the gain is the benchmark's, whose fleet is now less late.
+
+[`bad-day.toml`](../workloads/bad-day.toml) plays thirty faults in ten minutes. It ran three times, with 118 million writes each, and no call failed. [The journal](bad-day.md#the-result) says when the slowest came.
+
+| The host withheld, s | p50, ms | p99 | p99.9 | p99.999 | Longest | `fleet_late_p99_ms` |
+|---|---|---|---|---|---|---|
+| 567 | 3.1 | 50 | 129 | 241 | 361 | 2.3 |
+| 21 | 2.8 | 6.1 | 12 | 50.4 | 68 | 0.2 |
+| 6 | 2.7 | 5.2 | 11 | 58 | 74 | 0.2 |
+
+The workload expects a p99.999 of 50 ms, so each of these runs exits 1.
+
+These are three rounds on ten cells with 400,000 volumes and 10,000 writes a second. They are from `cargo bench --bench creation` and `--bench many_cells`, with `TMPDIR=/dev/shm`.
+
+| What happens | How fast | Other writes' p99, in times the usual |
+|---|---|---|
+| Eight jobs create volumes one at a time | 114, 117, 130 a second | |
+| One command creates 100,000 | 14, 12, 11 s | |
+| A rebalance, with `--rate 7500` | 5,300, 4,900, 5,100 a second | 2.3, 1.3, 1.4 |
+| A drain, likewise | 5,600, 5,500, 4,800 a second | 1.6, 1.3, 1.1 |
+| Another cell is frozen | | 1.2, 1.1, 1.0 |
+| Another cell is killed | | 4.6, 0.8, 0.8 |
+| Another cell is flooded, through the same gateways | | 4.4, 5.1, 5.9 |
+
+A cell with a million records serves again 1.6 to 2.8 s after all its nodes get SIGTERM, panic or are upgraded at once ([nine runs](outliving-a-zone.md)).
+
+## Interfaces and services of releases 0.5 and 0.6
+
+The takeovers are of 0.6, which kept every volume wholly in memory. The rest are of 0.5.
+
+`scripts/bench-bindings --only lone --only sizes` runs one program on a `dev` mesh of five nodes, with real syncs on one disk, on 32 cores.
+These are the median µs of three runs, for values of 100 bytes. The worst run is in brackets.
+
+| Call | Rust | C | Python | `asyncio` |
+|---|---|---|---|---|
+| Put, back to back | 879 (986) | 859 (977) | 919 (989) | 1,089 (1,196) |
+| Get, back to back | 88 (91) | 91 (91) | 92 (99) | 200 (226) |
+| Put, 5 ms apart | 1,770 (1,818) | 1,793 (1,798) | 1,894 (1,920) | 2,075 (2,128) |
+| Get, 5 ms apart | 602 (634) | 654 (661) | 733 (746) | 849 (905) |
+
+Calls that follow each other closely are quicker because each node, each relay and the caller poll for up to 1.5 ms before they sleep. That can keep a core busy in each,
+and tripled a lone put's processor time in a trial. A process polls only if it may use four cores and half of those are idle. An idle cell does not poll.
+
+Calls that wait together share a sync and a round trip. In Python, serve many callers from `asyncio`, since threads contend for the GIL.
+In SQL, each `execute` inside a transaction takes a round trip, so load rows with [`executemany`, `stage` or a closure](../docs/write/sqlite.md#what-is-confirmed-and-when).
+Those take 0.7 to 1.4 times as long as on a plain file with `synchronous=FULL`, by the medians of three runs of `scripts/bench-bindings --only targets`.
+
+`cargo bench --bench https_limiter -- 2` keeps 64 connections busy, with 20,000 accounts. It compares the limiter with the same server keeping its
+accounts in plain memory, which answers 37,000 to 46,000 guesses a second on its one thread. These are the ranges of three runs.
+
+| Guesses | A second | Of the plain server's | p99, ms |
+|---|---|---|---|
+| Wrong, spread evenly | 20,600 to 21,500 | 0.50 to 0.57 | 4.8 to 5.8 |
+| Wrong, spread unevenly | 20,700 to 21,700 | 0.48 to 0.54 | 5.2 to 5.6 |
+| Wrong, all at one account | 14,100 to 15,000 | 0.32 to 0.35 | 6.0 to 7.0 |
+| 90% right | 20,400 to 21,400 | 0.49 to 0.55 | 4.5 to 4.9 |
+
+`cargo bench --bench takeover -- 1,1,2 255,16,2 255,1000,2` times how many ms a volume goes without an ack. Each range is of six takeovers.
+A large volume takes longer, since its successor syncs and rereads its files.
+
+| Volume | A cold boot | A launch beside the owner | A standby is promoted | A standby's primary is killed |
+|---|---|---|---|---|
+| 1 MiB | 41 to 52 | 11 to 15 | 12 to 14 | 15 to 19 |
+| 255 MiB, with 7,000 writes a second | 1,032 to 1,604 | 120 to 218 | 133 to 213 | 139 to 260 |
+| 255 MiB, with 75,000 | 886 to 1,453 | 176 to 412 | 178 to 402 | 165 to 329 |
+
+## Other sizes of release 0.7
+
+These are from builds before the last changes to reads. The first table is from `cargo bench -p tallyguard --bench one_volume`.
+
+That benchmark gave these peaks with the present merges, on tmpfs and a crowded machine. With `scale-N`, tables, segments and the cache are that many times smaller, so the volume has the runs and files of a larger one.
+
+| Arguments | Stands for | Files, in times the data | Bytes written, in times those updated | Number of files |
+|---|---|---|---|---|
+| `spilled-10000-1048576` | 10 GB of 1 MiB values | 1.7 | 5.5 | 252 |
+| `scale-10 spilled-1000-1000` | 10 GB of 1,000-byte values | 1.8 | 7.3 | 226 |
+| `scale-25 spilled-4000-1000` | 100 GB of the same | 1.5 | 9.9 | 2,126 |
+| `spilled-3000-1048576` | 3 GB of 1 MiB values | 2.2 | 5.2 | 82 |
+
+The first took 472 MiB of memory at most, with the values that its 32 readers held. The reserve is a larger share of a smaller volume, which is why that of 3 GB passes twice its data.
+
+[The `rivals` example](../lab/bench/examples/rivals/main.rs) runs one volume beside plain SQLite and redb, with the mesh in memory. Eight threads read, each with 32 reads in flight. Updates come in synced batches of 116 KB.
+The figures are records a second, and the reads are the first 2 s from a cold cache. At 10 GB the engines ran at the same time on one disk, with ten cores each. At 1 GB, two ran at a time, with 16 cores each.
+
+```sh
+cargo run --release -p tallyguard-bench --features rivals --example rivals -- kv 1000 100
+```
+
+| Data | Engine | Random updates | Uneven reads | Scan | Peak memory, MiB |
+|---|---|---|---|---|---|
+| 10 GB of 100-byte values | Key-value | 450,000 and 520,000 | 360,000 and 390,000 | 7,600,000 and 8,900,000 | 296 |
+| | Sealed SQL | 22,000 | 230,000 | 4,100,000 | 342 |
+| | Plain SQLite | 34,000 | 980,000 | 9,100,000 | 140 |
+| 1 GB of 100-byte values | Key-value | 430,000 | 620,000 | 6,900,000 | 333 |
+| | Sealed SQL | 34,000 | 400,000 | 3,100,000 | 309 |
+| | Plain SQLite | 30,000 | 940,000 | 8,100,000 | 139 |
+| 1 GB of 1 MiB values | Key-value | 210 | 8,100 | 830 | 516, with up to 256 of answers in flight |
+| | Plain SQLite | 710 | 25,000 | 4,500 | 141 |

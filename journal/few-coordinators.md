@@ -119,7 +119,7 @@ The quieter trials above say more, though they did not have the final constants 
 
 ## Again, on a quiet host
 
-ea9a7ce0 and cda02ae then ran the first three commands in turn, three times. [The manual](../docs/understand/performance.md#on-one-machine) has each run. These are the ratios of the medians.
+ea9a7ce0 and cda02ae then ran the first three commands in turn, three times. [The earlier figures](earlier-figures.md#release-05-on-one-machine) have each run. These are the ratios of the medians.
 
 | Load | p50 | p99 | CPU a write | Verdict |
 |---|---|---|---|---|
