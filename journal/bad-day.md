@@ -211,3 +211,6 @@ The host withheld 567 s from the first, whose longest wait also passed 200 ms.
 
 That one stall alone makes the third run miss. We had put the first day's stall down to the host's disk. But two runs stalling within three seconds of the same moment suggests that it is ours, such as a checkpoint that comes due.
 It was not traced, and is the next thing to try.
+
+Release 0.7 ran the day twice, with [a slow start for bursts of launches](boot-storms.md#a-slow-start). It missed too, with 60 and 79 ms, and the disk stalled at 582 and 588 s.
+That makes four runs with a stall just after the last fault, in which two nodes return on old disks at 580 s. Freeing their files is the first suspect.

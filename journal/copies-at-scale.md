@@ -59,6 +59,8 @@ A beat now keeps its phase, so a stalled thread sends one beat fewer for each pr
 That does not explain the other two misses. One had a single wait of 107 ms with no stall noted. In the other, a fleet thread stood still twice for over 200 ms, three seconds into the hottest host's stall.
 Three short runs of that stall under a profiler did not show it again, and in the one that we examined no thread's work grew during the stall. But the stores run on those threads, so it may be the product's.
 
+Three whole runs with the fix (a6609c2f) then gave a p99.999 of 23, 13 and 16 ms, and the fleet was 0.8, 0.3 and 0.2 ms late. They are too few to show that the two unexplained misses are gone.
+
 ## The full load on real disks
 
 The question for separate machines: do 2,000 real store processes carry 400,000 writes a second on real disks, also while hosts and a zone are destroyed? That is about a million syncs a second,
