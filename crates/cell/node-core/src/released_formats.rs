@@ -197,6 +197,7 @@ fn replayed(records: &[LogRecord]) -> Leaves {
         value["level_5"] = serde_json::json!(state.level_5);
         value["level_6"] = serde_json::json!(state.level_6);
         value["level_7"] = serde_json::json!(state.level_7);
+        value["level_8"] = serde_json::json!(state.level_8);
     }
     value["rows"] = serde_json::json!(BTreeMap::from_iter(state.rows.iter()));
     value["tips"] = serde_json::json!(BTreeMap::from_iter(log.tips.iter()));

@@ -56,6 +56,10 @@ pub(crate) struct Level6 {
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Level7 {}
 
+/// What level 8 adds to the state.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Level8 {}
+
 impl State {
     /// The only way in which the level changes. A field that starts from the older state gets its
     /// value here.
@@ -79,6 +83,9 @@ impl State {
         }
         if self.level >= 7 {
             self.level_7.get_or_insert_default();
+        }
+        if self.level >= 8 {
+            self.level_8.get_or_insert_default();
         }
     }
 }
@@ -108,6 +115,7 @@ impl Serialize for State {
         additions.extend(self.level_5.as_ref().map(|level_5| ADDITIONS.encode(level_5)));
         additions.extend(self.level_6.as_ref().map(|level_6| ADDITIONS.encode(level_6)));
         additions.extend(self.level_7.as_ref().map(|level_7| ADDITIONS.encode(level_7)));
+        additions.extend(self.level_8.as_ref().map(|level_8| ADDITIONS.encode(level_8)));
         parts.serialize_element(&additions)?;
         parts.end()
     }
@@ -138,6 +146,7 @@ impl<'de> Visitor<'de> for StateVisitor {
             state.level_5 = reached.next().map(decode).transpose()?;
             state.level_6 = reached.next().map(decode).transpose()?;
             state.level_7 = reached.next().map(decode).transpose()?;
+            state.level_8 = reached.next().map(decode).transpose()?;
         }
         Ok(state)
     }
@@ -176,6 +185,7 @@ mod tests {
             assert_eq!(state.level_5.is_some(), level >= 5);
             assert_eq!(state.level_6.is_some(), level >= 6);
             assert_eq!(state.level_7.is_some(), level >= 7);
+            assert_eq!(state.level_8.is_some(), level >= 8);
         }
     }
 

@@ -11,7 +11,7 @@ use tallyguard_protocol::naming::CREATIONS_FROM_LEVEL;
 use tallyguard_protocol::order::Action;
 
 /// The highest level that this release reads.
-pub const LEVEL: u8 = 7;
+pub const LEVEL: u8 = 8;
 
 impl Body {
     /// The level that a node must read to understand it. A new kind takes one above the last release's.

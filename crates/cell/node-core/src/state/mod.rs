@@ -97,6 +97,8 @@ pub(crate) struct State {
     pub level_6: Option<additions::Level6>,
     #[serde(skip)]
     pub level_7: Option<additions::Level7>,
+    #[serde(skip)]
+    pub level_8: Option<additions::Level8>,
 }
 
 impl State {
@@ -126,6 +128,7 @@ impl State {
             level_5: None,
             level_6: None,
             level_7: None,
+            level_8: None,
         }
     }
 

@@ -47,6 +47,7 @@ pub fn state_machine(old: stored::State) -> StateMachine {
         level_5: None,
         level_6: None,
         level_7: None,
+        level_8: None,
     });
     for (volume, old) in old.rows {
         let exported = match old {
