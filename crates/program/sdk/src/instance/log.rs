@@ -1,37 +1,28 @@
 //! The owner's files: writes queue up, and each batch becomes one sealed record and one sync.
 
-use super::batch::{BATCH_WRITES, Batch, SMALL_BATCH_BYTES};
+use super::batch::{BATCH_WRITES, Batch};
 use super::boot::DiskCheck;
-use super::budget::{DiskBudget, has_loose_files, has_too_many_files};
+use super::budget::{DiskBudget, has_too_many_files};
 use super::checkpoint::Checkpoint;
-use super::deletion::DeletingWrite;
 use super::layers::{InheritedLayers, LayerFiles};
-use super::ownership::{Course, Ownership};
+use super::ownership::Ownership;
 use super::replay::Source;
 use super::short_log::ShortLog;
 use super::survey::FileSurvey;
 use super::{Output, Outputs};
-use crate::changes::check_fits_memory;
 use crate::disk::{DiskOp, DiskReply, FileKind, FileName, GroupId, Lane};
 use crate::format::Keys;
 use crate::format::chain::unlogged;
-use crate::format::entry::KeyChange;
-use crate::format::file::Block;
 use crate::format::writer::RecordWriter;
-use crate::limits::{self, MAX_LIVE, MAX_TRANSACTION};
 use crate::store::{Store, StorePage};
 use crate::{Error, SpillLimits};
 use std::collections::VecDeque;
-use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::time::Duration;
 use tallyguard_layout::{Clear, Inventory, Listed, Witness, counter_of};
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::planted::Bug;
-use tallyguard_protocol::record::{Record, WINDOW};
-
-/// Launches that delete before a checkpoint add logs, and a boot needs a descriptor for each.
-const MOST_FILES_OF_DELETIONS: usize = 256;
+use tallyguard_protocol::record::Record;
 
 /// It takes some milliseconds to give memory back.
 const LEAST_FREED_BYTES: usize = 8 << 20;
@@ -61,45 +52,45 @@ pub(super) struct Log {
     keys: Keys,
     group: Option<GroupId>,
     /// The head names another group, or none. Until a record names ours, dropped hosts can still get writes acked.
-    owes_group: bool,
+    pub owes_group: bool,
     epoch: u64,
-    backlog: VecDeque<Batch>,
-    backlog_bytes: usize,
+    pub backlog: VecDeque<Batch>,
+    pub backlog_bytes: usize,
     /// The digest of the last record that was sealed.
     tip: Digest,
     /// None until the first write after the claim.
-    writer: Option<Box<RecordWriter>>,
+    pub writer: Option<Box<RecordWriter>>,
     /// What the tip rests on, beside that log.
     listed: Vec<Listed>,
     /// The last of those, until the first record is sealed.
     short_log: Option<Box<ShortLog>>,
     /// The volume's own logs and checkpoints that the head needs or may need: never a successor's.
-    files: Vec<FileName>,
+    pub files: Vec<FileName>,
     /// The volume's own that no head can ever need. They go before anything more is written.
     dead: Vec<FileName>,
     /// These cut off what earlier instances wrote past their last acks. They go first too.
     trims: Vec<DiskOp>,
-    budget: DiskBudget,
-    spills: SpillLimits,
+    pub budget: DiskBudget,
+    pub spills: SpillLimits,
     timeout: Duration,
     /// From the first spill on. It then sets the pace, and the budget only counts.
     pub layers: Option<Box<LayerFiles>>,
     /// The length of the last list of runs.
-    list_bytes: usize,
-    bytes_before_last_write: usize,
+    pub list_bytes: usize,
+    pub bytes_before_last_write: usize,
     /// The most that the table has had since the disk was last told that it has shrunk, and whether to tell it.
-    most_bytes: usize,
+    pub most_bytes: usize,
     pub has_shrunk: bool,
     /// From the snapshot until the files that it replaces are let go.
-    checkpointing: bool,
+    pub checkpointing: bool,
     /// Deletions went before one, or the state came from one that may be only in the host's cache.
-    owes_checkpoint: bool,
-    checkpoint: Option<Box<Checkpoint>>,
+    pub owes_checkpoint: bool,
+    pub checkpoint: Option<Box<Checkpoint>>,
     /// The tip's record is synced, and has not been given out for an advance.
     tip_is_synced: bool,
-    tip_only_deletes: bool,
+    pub tip_only_deletes: bool,
     /// It frees as much as it logs, or is the launch's first. So no run of small deletions blocks one.
-    tip_may_fill_the_disk: bool,
+    pub tip_may_fill_the_disk: bool,
     /// The volume had no files at its boot, so another may have booted in this directory too.
     may_be_shared: bool,
     /// A log that exists, and that no advance has named.
@@ -221,105 +212,8 @@ impl Log {
         has_waiting && self.main.is_none() && (self.checkpoint.is_some() || self.layers.is_some())
     }
 
-    /// Refuses a write that is too large, or that the disk has no room for. A volume with no segments finds out
-    /// the latter by writing.
-    pub fn admit<'a>(
-        &mut self,
-        entries: impl Iterator<Item = KeyChange<'a>> + Clone,
-        erases: bool,
-        store: &Store,
-    ) -> Result<(), Error> {
-        let length = entries.clone().map(|entry| entry.encoded_len()).sum();
-        limits::check("transaction", length, MAX_TRANSACTION)?;
-        let Some(layers) = &mut self.layers else {
-            let may_overflow =
-                self.spills.first_bytes > MAX_LIVE && store.live_bytes() + length > MAX_LIVE;
-            return if may_overflow { check_fits_memory(entries, store) } else { Ok(()) };
-        };
-        let is_deletion = || DeletingWrite::of(entries.clone(), erases, store).is_some();
-        // A record has room for over twice this, which leaves enough for what is already in memory.
-        limits::check("list of segments", self.list_bytes, Inventory::MAX_LEN)
-            .or_else(|error| if is_deletion() { Ok(()) } else { Err(error) })?;
-        layers.admit(length, is_deletion, store, self.backlog_bytes)
-    }
-
-    /// Whether the table has grown so that its next snapshot is a spill.
-    fn spill_is_due(&self, store: &Store) -> bool {
-        match &self.layers {
-            Some(layers) => {
-                layers.spill_is_due(store, self.budget.bytes_since_snapshot, self.backlog_bytes)
-            }
-            None => self.spills.first_bytes <= store.encoded_bytes().min(MAX_LIVE),
-        }
-    }
-
-    fn snapshot_is_due(&self, store: &Store) -> bool {
-        self.spill_is_due(store)
-            || match self.layers {
-                Some(_) => has_loose_files(self.files.len()),
-                None => self.budget.checkpoint_is_due(store, self.files.len(), self.backlog_bytes),
-            }
-    }
-
-    /// Queues write `counter`, which `store` does not show yet.
-    pub fn push<'a>(
-        &mut self,
-        counter: u64,
-        entries: impl Iterator<Item = KeyChange<'a>> + Clone,
-        erases: bool,
-        store: &mut Store,
-    ) {
-        let length: usize = entries.clone().map(|entry| entry.encoded_len()).sum();
-        // The empty write that ends one checkpoint must not hide deletions that call for the next.
-        if length > 0 || !self.checkpointing {
-            self.bytes_before_last_write = store.encoded_bytes();
-        }
-        self.most_bytes = self.most_bytes.max(store.encoded_bytes());
-        let is_due = self.owes_checkpoint || !self.checkpointing && self.snapshot_is_due(store);
-        // With segments, `admit` has kept their room, and most writes need not pay to be looked at.
-        let is_judged = self.layers.is_none() || is_due;
-        let deletion =
-            is_judged.then(|| DeletingWrite::of(entries.clone(), erases, store)).flatten();
-        let goes_first = is_due
-            && length > 0
-            && deletion.as_ref().is_some_and(|it| it.is_worth(length))
-            && self.checkpoint_may_not_fit(store)
-            && self.files.len() < MOST_FILES_OF_DELETIONS;
-        self.owes_checkpoint = is_due;
-        let snapshot = (is_due && !goes_first).then(|| self.take_snapshot(store));
-        let open = self.backlog.pop_back_if(|batch| batch.is_open() && snapshot.is_none());
-        let mut batch = open.unwrap_or_else(|| {
-            self.budget.records_since_snapshot += 1;
-            let block = Block::for_record(length);
-            let limit = self.budget.limit(store);
-            Batch {
-                first: counter,
-                last: counter,
-                block,
-                snapshot,
-                unlogged: None,
-                limit,
-                queued: self.layers.as_deref().map(LayerFiles::now).unwrap_or_default(),
-                only_deletes: true,
-                only_frees: true,
-            }
-        });
-        batch.last = counter;
-        if self.layers.is_none() {
-            batch.only_deletes &= deletion.is_some();
-            batch.only_frees &= deletion.is_some_and(|it| it.frees(length));
-        }
-        if goes_first {
-            batch.limit = usize::MAX;
-        }
-        entries.for_each(|entry| entry.append_to(batch.block.buffer()));
-        self.backlog_bytes += length;
-        self.budget.bytes_since_snapshot += length;
-        self.backlog.push_back(batch);
-    }
-
     /// That of a spill is empty, since the table is frozen instead.
-    fn take_snapshot(&mut self, store: &mut Store) -> Vec<StorePage> {
+    pub fn take_snapshot(&mut self, store: &mut Store) -> Vec<StorePage> {
         if self.layers.is_some() || self.spill_is_due(store) {
             store.freeze();
             let (spills, timeout, has_copies) = (self.spills, self.timeout, self.group.is_some());
@@ -333,49 +227,13 @@ impl Log {
         store.snapshot()
     }
 
-    /// Whether logging the oldest batch would take the room of a checkpoint.
-    fn is_overflowing(&self, store: &Store) -> bool {
-        let (Some(oldest), Some(newest)) = (self.backlog.front(), self.backlog.back()) else {
-            return false;
-        };
-        let bytes = oldest.block.plaintext().len();
-        let ends_a_checkpoint = oldest.snapshot.is_some() || self.checkpoint.is_some();
-        self.layers.is_none() && self.budget.stored_bytes + bytes > oldest.limit.max(self.budget.limit(store))
-            && (bytes > SMALL_BATCH_BYTES || !ends_a_checkpoint)
-            // One advance could not cover more.
-            && newest.last - oldest.first + 1 < WINDOW
-    }
-
-    /// Replaces an overflowing backlog with a checkpoint of `store`, which shows all of it, and an
-    /// empty write to carry the hash. Returns that write's counter.
-    pub fn skip_the_log(&mut self, ownership: &Ownership, store: &mut Store) -> Option<u64> {
-        let counter = ownership.taken + 1;
-        let is_free = self.checkpoint.is_none() && counter <= ownership.window_end();
-        (is_free && self.is_overflowing(store)).then(|| {
-            self.replace_backlog(counter, store);
-            counter
-        })
-    }
-
-    fn replace_backlog(&mut self, counter: u64, store: &mut Store) {
+    pub fn replace_backlog(&mut self, counter: u64, store: &mut Store) {
         self.backlog = VecDeque::from([Batch {
             snapshot: Some(self.take_snapshot(store)),
             unlogged: Some(unlogged(self.tip, counter - 1)),
             ..Batch::empty(counter, counter)
         }]);
         self.backlog_bytes = 0;
-    }
-
-    /// It would then end this launch, as it may have ended the last.
-    fn checkpoint_may_not_fit(&self, store: &Store) -> bool {
-        self.writer.is_none() || self.is_past_its_room(store)
-    }
-
-    fn is_past_its_room(&self, store: &Store) -> bool {
-        match &self.layers {
-            Some(layers) => !layers.spill_fits(store),
-            None => !self.budget.has_room(store, self.files.len(), 0, 0.0),
-        }
     }
 
     /// Starts what the disk is free for.
@@ -522,33 +380,6 @@ impl Log {
         }
         self.owes_group = false;
         Some(Inventory { files, mark, group: self.group })
-    }
-
-    /// Whether an empty write is needed, since none is queued: to carry a checkpoint's hash or a list of
-    /// runs, or to start the checkpoint or the spill that gives back room or memory.
-    pub fn wants_a_record(&self, store: &Store, ownership: &Ownership) -> bool {
-        if !self.backlog.is_empty() {
-            return false;
-        }
-        let is_all_acked = ownership.acked() >= ownership.taken;
-        let has_shrunk = store.encoded_bytes() < self.bytes_before_last_write;
-        let can_shrink = self.layers.is_none()
-            && !self.checkpointing
-            && has_shrunk
-            && self.budget.is_nearly_full(store, 0)
-            && (is_all_acked || !self.is_past_its_room(store));
-        let may_spill = || ownership.course == Course::Serve && !self.checkpointing;
-        let is_due = || self.owes_checkpoint || may_spill() && self.spill_is_due(store);
-        // An instance that only reads changes nothing on the disk, but for its group.
-        let is_owed = self.writer.is_some()
-            && is_all_acked
-            && is_due()
-            && self.layers.as_ref().is_none_or(|layers| layers.spill_fits(store));
-        can_shrink
-            || self.owes_group && ownership.course == Course::Serve
-            || is_owed
-            || self.checkpoint.as_ref().is_some_and(|it| it.awaits_record())
-            || self.layers.as_deref().is_some_and(LayerFiles::wants_a_record)
     }
 
     fn continue_checkpoint(&mut self, acked: u64, store: &mut Store) -> Option<(Task, DiskOp)> {
@@ -722,17 +553,10 @@ impl Log {
             (Some(Task::Freeing { .. }), Some(layers)) => layers.note_spill_end(),
             _ => {}
         }
+        if let Some(Task::NewLog(_) | Task::Record) = task {
+            self.check_room_taken(&reply)?;
+        }
         match (task, reply) {
-            (Some(Task::NewLog(_) | Task::Record), DiskReply::NearlyFull)
-                if !self.tip_only_deletes =>
-            {
-                Err(no_room())
-            }
-            (Some(Task::NewLog(_) | Task::Record), DiskReply::AllButFull)
-                if !self.tip_may_fill_the_disk =>
-            {
-                Err(no_room())
-            }
             (Some(Task::NewLog(_)), _) => {
                 // Each of two volumes writes before it looks, so at least one sees the other.
                 if self.may_be_shared {
@@ -797,11 +621,6 @@ impl Log {
             Lane::Merge => unreachable!("the layers keep their own lane"),
         }
     }
-}
-
-fn no_room() -> Error {
-    let why = "No space left on device, but for the room that is kept for deletions";
-    Error::disk(io::Error::new(ErrorKind::StorageFull, why))
 }
 
 /// The files that `checkpoint` was to replace: those from the checkpoint before it, if there is one.

@@ -18,6 +18,7 @@ mod takeover;
 mod ticket;
 
 // The key-value store's files.
+mod admission;
 mod batch;
 mod boot;
 mod bootable;
