@@ -22,7 +22,18 @@ enum HealingStage {
     Writing,
 }
 
+/// Why the state is written afresh.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum HealingCause {
+    /// The volume's only files are damaged, so memory may have the last sound copy of acked writes.
+    Damage,
+    /// A recovery has ended the epoch. The head's files are sound, so to give up loses nothing that was acked.
+    Renewal,
+}
+
 pub(super) struct Healing {
+    /// Once it is damage, it stays so until the volume has healed.
+    pub cause: HealingCause,
     stage: HealingStage,
     /// An attempt has begun since the last rest.
     has_tried: bool,
@@ -34,9 +45,10 @@ pub(super) struct Healing {
 }
 
 impl Healing {
-    pub fn begin(bare: &mut BareInstance) -> Self {
+    pub fn begin(cause: HealingCause, bare: &mut BareInstance) -> Self {
         let stage = HealingStage::Confirming(bare.ask_who_owns());
-        Self { stage, has_tried: false, backoff: Backoff::default(), lacks_room: false, counter: 0 }
+        let (has_tried, backoff, lacks_room, counter) = Default::default();
+        Self { cause, stage, has_tried, backoff, lacks_room, counter }
     }
 
     /// The disk has found more damage, or else a shortage.

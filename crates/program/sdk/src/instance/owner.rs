@@ -2,7 +2,7 @@
 
 use super::bare::BareInstance;
 use super::boot::DiskCheck;
-use super::healing::Healing;
+use super::healing::{Healing, HealingCause};
 use super::log::Log;
 use super::ownership::Course;
 use super::rivals::{RivalSearch, SearchStep};
@@ -20,6 +20,7 @@ pub(super) struct ServingStore {
     pub store: Store,
     pub log: Log,
     pub healing: Option<Healing>,
+    has_copies: bool,
     /// It has the main lane while it lasts.
     rivals: Option<RivalSearch>,
 }
@@ -30,7 +31,8 @@ impl ServingStore {
         if boot.is_doubted {
             log.repair(out);
         }
-        Self { log, store: boot.loaded.store, healing: None, rivals: None }
+        let has_copies = boot.group.is_some();
+        Self { log, store: boot.loaded.store, healing: None, has_copies, rivals: None }
     }
 
     /// Applies a transaction's writes. Returns whether there were any.
@@ -134,7 +136,8 @@ impl ServingStore {
             self.healing.is_none() && self.log.is_idle() && ownership.acked() >= ownership.taken;
         let can_go_on = self.log.begin_epoch(ownership, is_at_the_head, &mut self.store);
         ownership.skip_to_the_epoch(is_at_the_head || Bug::RenewalAcksTheBacklog.is_planted());
-        self.healing = (!is_at_the_head).then(|| Healing::begin(bare));
+        let cause = self.healing.as_ref().map_or(HealingCause::Renewal, |it| it.cause);
+        self.healing = (!is_at_the_head).then(|| Healing::begin(cause, bare));
         can_go_on
     }
 
@@ -154,9 +157,12 @@ impl ServingStore {
             return layers.disk_done(result, &mut self.store, bare);
         }
         let is_damaged = matches!(result, Ok(DiskReply::Damaged));
+        // Stores mend their own files, and answer so only for an append that a recovery has ended.
+        let cause = if self.has_copies { HealingCause::Renewal } else { HealingCause::Damage };
         match &mut self.healing {
-            None if is_damaged => self.healing = Some(Healing::begin(bare)),
+            None if is_damaged => self.healing = Some(Healing::begin(cause, bare)),
             Some(healing) if is_damaged || result.as_ref().is_err_and(is_shortage) => {
+                healing.cause = if is_damaged { cause } else { healing.cause };
                 healing.set_back(!is_damaged, bare);
             }
             Some(healing) if healing.is_confirming() && result.is_ok() => {}
