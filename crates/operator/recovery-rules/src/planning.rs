@@ -32,6 +32,9 @@ pub struct PlanOptions {
     pub abandon: Vec<CellId>,
     /// A successor to go on from, though it may lack acked writes.
     pub go_on_from: Option<CellId>,
+    /// The highest of any cell in the mesh. A volume's arrival may have raised this cell to it, and logs that are
+    /// older than that arrival do not show the counters which were then used.
+    pub generation_in_the_mesh: u16,
 }
 
 /// Why an offer is no part of the plan.
@@ -188,7 +191,8 @@ impl CellDirectory {
         let floors = self.floors_with(used, &options.cleared);
         // Before their logs are weighed, or a forged one would be given as the reason.
         offers.iter().try_for_each(|offer| check_not_shut_out(offer, &floors, Some(operator)))?;
-        let generation = self.generation_used().saturating_add(1);
+        let generation =
+            self.generation_used().max(options.generation_in_the_mesh).saturating_add(1);
         let charter = draft_recovery(old, operator, &offers, generation)?.with_safeguards(
             floors,
             options.waiver,

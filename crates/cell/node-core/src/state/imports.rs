@@ -133,8 +133,14 @@ impl StateMachine {
         export: Export,
         highest_generation: &Signed<CellCertificate>,
     ) {
-        if export.generation() > self.state.generation {
-            self.state.generation = export.generation();
+        // A volume that nobody has claimed since its old cell's recovery still has an earlier generation's counter.
+        // Its next claim must jump as it would have there, past whatever that recovery has lost.
+        let generation = match export {
+            Export::Live(..) if self.state.level >= 8 => highest_generation.unverified().generation,
+            _ => export.generation(),
+        };
+        if generation > self.state.generation {
+            self.state.generation = generation;
             self.state.imports.highest_generation = Some(highest_generation.clone());
         }
         let row = match export {

@@ -306,6 +306,23 @@ fn a_volume_from_a_recovered_cell_passes_through_cells_that_never_were() {
 }
 
 #[test]
+fn the_first_claim_after_a_recovery_jumps_in_whichever_cell_of_level_8_the_volume_has_reached() {
+    for (level, generation) in [(7, 0), (8, 1)] {
+        let [mut a, mut b, mut c] = [0, 1, 2].map(|spares| Cell::found_at(level, 3, spares));
+        let (_, record) = a.written_volume("v");
+        let claimant = abroad(a.caller("v"));
+        a.recover(&[0, 1, 2]).unwrap();
+        a.order(move_to(b.charter(), named(&a, &["v"]))).unwrap();
+        deliver(&mut a, &mut b).unwrap();
+        b.order(move_to(c.charter(), named(&a, &["v"]))).unwrap();
+        deliver(&mut b, &mut c).unwrap();
+        let claimed = c.record(claimant, claim(record));
+        assert!(claimed.epoch > record.counter);
+        assert_eq!(claimed.epoch >> GENERATION_SHIFT, generation);
+    }
+}
+
+#[test]
 fn an_unsound_record_is_refused_by_name_and_strands_no_other() {
     let mut a = Cell::found(3, 0);
     let rogue = Rogue(a.keys.paper_cell());

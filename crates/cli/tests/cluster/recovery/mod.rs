@@ -33,7 +33,7 @@ mod unconfirmed;
 mod unwritten_founders;
 mod witness;
 
-use crate::support::{Load, Local, Mesh, Outcome, Signal, Written, run};
+use crate::support::{Load, Local, Mesh, Outcome, Signal, Written, freeze, run, signal};
 use rustix::process::{Pid, kill_process};
 use serde_json::Value;
 use std::path::{Path, PathBuf};
@@ -99,6 +99,20 @@ impl Local {
     fn cut_power_under(&self, load: Load) -> Vec<Written> {
         self.cut_power();
         load.kill()
+    }
+
+    /// Loses all that `later` writes.
+    fn recover_from_old_logs<T>(&self, later: impl FnOnce() -> T) -> T {
+        let pids = Vec::from_iter(self.nodes().iter().map(|node| node.pid().unwrap()));
+        pids.iter().for_each(|&pid| freeze(pid));
+        let old_logs = self.copy_disks();
+        pids.iter().for_each(|&pid| signal(pid, Signal::CONT));
+        let outcome = later();
+        self.cut_power();
+        self.restore_disks(&old_logs, 0..pids.len());
+        self.plan().ok();
+        self.sign_and_apply();
+        outcome
     }
 
     fn disk(&self, seat: usize) -> PathBuf {

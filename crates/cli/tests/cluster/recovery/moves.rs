@@ -2,8 +2,10 @@
 
 use super::abandoned::{OTHER, two_cells};
 use crate::middleman::Middleman;
-use crate::support::Local;
+use crate::support::{Local, copy_files, freeze};
 use tallyguard_protocol::admin::AdminRequest;
+use tallyguard_protocol::record::generation_of;
+use tallyguard_supervisor::supervisor::FirstLaunch;
 
 const MOVE: &str = "order move --volume v --to main --timeout 3";
 
@@ -27,6 +29,37 @@ fn nothing_moves_to_a_cell_that_is_closed_or_not_yet_activated() {
     mesh.open_inactive();
     mesh.operator(MOVE).fails(3, "nothing was moved");
     assert_eq!(mesh.volume().get("key").as_deref(), Some("value"));
+}
+
+#[test]
+fn a_volume_that_leaves_after_a_recovery_uses_no_lost_counter_again() {
+    let mesh = two_cells();
+    mesh.sign_volume(&["--new", "--cell", "main"]);
+    mesh.volume().put("key", "old");
+    let backup = copy_files(&mesh.scratch("v"), &mesh.scratch("backup"));
+    let lost = mesh.recover_from_old_logs(|| mesh.volume().put("key", "lost"));
+    mesh.operator(&format!("order move --volume v --to {OTHER} --yes")).ok();
+
+    std::fs::remove_dir_all(mesh.scratch("v")).unwrap();
+    copy_files(&backup, &mesh.scratch("v"));
+    assert_eq!([lost, mesh.volume().put("key", "new")].map(generation_of), [0, 1]);
+}
+
+/// Its logs may be older than the arrival of a volume, which had raised it to the other cell's generation.
+#[test]
+fn a_successor_has_a_generation_that_no_other_cell_can_have_passed_on() {
+    let mesh = two_cells();
+    mesh.cut_power();
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+
+    let charter = Box::new(mesh.local.dir().cells()[1].charter().unwrap());
+    let others = &mesh.local.nodes()[3..];
+    others.iter().for_each(|node| freeze(node.pid().unwrap()));
+    others.iter().for_each(|node| node.kill());
+    others.iter().for_each(|node| node.start_to(FirstLaunch::Recover(charter.clone())).unwrap());
+    let plan = mesh.operator(&format!("recover --cell {OTHER} plan --json")).ok();
+    assert_eq!(plan.json()["generation"], 2);
 }
 
 #[test]

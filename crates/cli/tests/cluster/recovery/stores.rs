@@ -3,27 +3,13 @@
 use crate::copies::mending::{await_equal_copies, await_metric, contents, shelf, write};
 use crate::copies::signing::json_of;
 use crate::copies::{await_copies, destroy_host, kv_on, on_host, with_hosts};
-use crate::support::{Load, Local, Program, Signal, copy_files, eventually, freeze, signal};
-
-/// Loses all that `later` writes.
-fn recover_from_old_logs<T>(mesh: &Local, later: impl FnOnce() -> T) -> T {
-    let pids = Vec::from_iter((0..3).map(|seat| mesh.node_pid(seat)));
-    pids.iter().for_each(|&pid| freeze(pid));
-    let old_logs = mesh.copy_disks();
-    pids.iter().for_each(|&pid| signal(pid, Signal::CONT));
-    let outcome = later();
-    mesh.cut_power_under(Load::start([]));
-    mesh.restore_disks(&old_logs, 0..3);
-    mesh.plan().ok();
-    mesh.sign_and_apply();
-    outcome
-}
+use crate::support::{Local, Program, copy_files, eventually};
 
 #[test]
 fn stores_keep_every_file_after_a_recovery_that_has_lost_writes() {
     let mesh = with_hosts(3);
     write(&mesh, 0);
-    let (files, shelves) = recover_from_old_logs(&mesh, || {
+    let (files, shelves) = mesh.recover_from_old_logs(|| {
         write(&mesh, 1);
         (await_equal_copies(&mesh), [0, 1, 2].map(|host| shelf(&mesh, host)))
     });
@@ -52,7 +38,7 @@ fn spares_with_the_old_state_do_not_hide_lost_writes_while_the_homes_are_away() 
         std::fs::remove_dir_all(shelf(&mesh, spare)).unwrap();
         copy_files(&shelf(&mesh, homes[0]), &shelf(&mesh, spare));
     }
-    recover_from_old_logs(&mesh, || write(&mesh, 1));
+    mesh.recover_from_old_logs(|| write(&mesh, 1));
 
     homes.iter().for_each(|&home| hosts[home].kill());
     spares.iter().for_each(|&spare| hosts[spare].start().unwrap());
@@ -70,7 +56,7 @@ fn leave_one_zone_with_the_lost_writes() -> Local {
     write(&mesh, 0);
     await_equal_copies(&mesh);
     hosts[2].kill();
-    recover_from_old_logs(&mesh, || {
+    mesh.recover_from_old_logs(|| {
         write(&mesh, 1);
         destroy_host(&mesh, 0);
         hosts[1].kill();
@@ -96,7 +82,7 @@ fn limit_lost_writes_that_only_one_zone_has_freeze_its_store_and_stop_no_boot() 
 #[test]
 fn a_volume_whose_whole_record_was_lost_is_listed_with_no_copies() {
     let mesh = with_hosts(3);
-    recover_from_old_logs(&mesh, || {
+    mesh.recover_from_old_logs(|| {
         kv_on(&mesh, "ledger", 0).put("key", "value");
         await_copies(&mesh, "ledger", 3);
     });

@@ -218,10 +218,13 @@ pub fn options(
     waiver: bool,
 ) -> Result<PlanOptions> {
     let seats = cell.seats.iter().map(|seat| enrolled_seat(mesh, seat)).collect::<Result<_>>()?;
+    // Another cell's missing or damaged charter must not keep this one closed.
+    let charters = mesh.cells().into_iter().filter_map(|it| it.verified_charter().ok());
     Ok(PlanOptions {
         seats,
         without: without.iter().copied().collect(),
         waiver,
+        generation_in_the_mesh: charters.map(|it| it.generation()).fold(0, u16::max),
         ..PlanOptions::default()
     })
 }

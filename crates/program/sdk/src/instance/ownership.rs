@@ -107,6 +107,7 @@ impl Ownership {
 
     /// Has the next write count on from the new epoch. If the storage `is_at_the_head`, that is the last ack.
     pub(super) fn skip_to_the_epoch(&mut self, is_at_the_head: bool) {
+        assert!(self.taken < self.epoch, "counters never fall");
         self.taken = self.epoch;
         if is_at_the_head {
             self.watermarks.acked = self.epoch;

@@ -22,7 +22,11 @@ impl RecoveredHeads {
         self.owned_epoch = head.owner.map(|_| head.epoch).or(self.owned_epoch);
         // A recovery clears the owner, which shows even after a move. So does a fence, but only of an owner.
         let has_lost_its_owner = head.epoch > 0 && self.owned_epoch != Some(head.epoch);
-        has_lost_its_owner || generation_of(head.counter) < self.generation
+        // A record that was never claimed has no owner to lose, and a move hides its cell's generation.
+        let may_have_left_a_successor = head.epoch == 0 && head.moves > 0;
+        has_lost_its_owner
+            || may_have_left_a_successor
+            || generation_of(head.counter) < self.generation
     }
 }
 
@@ -47,5 +51,10 @@ mod tests {
         heads.note_generation(1);
         let judged = [Record::UNBORN, owned(5), ownerless(5), owned(later), ownerless(later)];
         assert_eq!(judged.map(|it| heads.judge(&it)), [true, true, true, false, false]);
+    }
+
+    #[test]
+    fn a_record_that_has_moved_and_was_never_claimed_may_have_been_recovered() {
+        assert!(RecoveredHeads::default().judge(&Record { moves: 1, ..Record::UNBORN }));
     }
 }

@@ -9,7 +9,7 @@
 //! | `Asking` | The successor's record | `Heard`, if that is this owner's to claim |
 //! | `Heard` | The search of the storage to begin | `Searching` |
 //! | `Searching` | Its end | `Claiming`, or `GivingUp` |
-//! | `Claiming` | The record | The owner goes on under its new epoch. |
+//! | `Claiming` | The record | The owner goes on under its new epoch, if that is above every counter that it has taken. |
 //! | `GivingUp` | The record, since what was found may be the work of a rightful successor | The owner ends. |
 
 use super::Outputs;
@@ -96,7 +96,13 @@ impl Renewal {
         match self.stage {
             RenewalStage::Claiming(head) if channel.owns(&record) && is_superseded => {
                 let is_that_claim = (record.digest, record.counter) == (head.digest, record.epoch);
-                is_that_claim.then_some(Some(record)).ok_or_else(Error::launch_reused)
+                match is_that_claim {
+                    // A cell below level 8 forgets the generation that a volume has come from. The claim then
+                    // jumps only one window, and the calls that wait may have counters past it.
+                    true if record.epoch <= ownership.taken => Err(Error::Recovered),
+                    true => Ok(Some(record)),
+                    false => Err(Error::launch_reused()),
+                }
             }
             _ if is_superseded && !Bug::RenewalIgnoresTheEpoch.is_planted() => Err(Error::Fenced),
             RenewalStage::Asking if record.owner.is_none() && ownership.could_be_at(&record) => {

@@ -188,6 +188,23 @@ fn a_write_gets_no_counter_that_a_lost_instance_may_have_used() {
     assert_eq!(rig.content(owner), Ok(content(&[("a", &WINDOW.to_string())])));
 }
 
+/// The volume has moved to a cell below level 8, which stays in its own generation.
+#[test]
+fn an_owner_whose_new_epoch_is_not_above_its_counters_ends() {
+    let mut rig = Rig::new(0);
+    let owner = rig.boot(0).unwrap();
+    recover_unseen(&mut rig);
+    rig.cells[0].generation = 0;
+    let tickets =
+        Vec::from_iter((0..WINDOW + 9).map(|it| rig.start_put(owner, "a", &it.to_string())));
+    rig.instance(owner).cell_recovered();
+
+    assert_eq!(end_of(&mut rig, owner), Some(Error::Recovered));
+    assert!(tickets.iter().all(|it| rig.wait(owner, *it).is_err()));
+    let next = rig.boot(0).unwrap();
+    assert_eq!(rig.content(next), Ok(Content::new()));
+}
+
 #[test]
 fn a_standby_follows_the_owner_into_the_successor() {
     let mut rig = Rig::new(0);
