@@ -11,6 +11,7 @@ use std::time::Duration;
 use tallyguard_ops::stores::hosts::StoreHost;
 use tallyguard_ops::stores::plan::store_manifest_path;
 use tallyguard_ops::stores::visit::StoreVisit;
+use tallyguard_protocol::store_settings::STOPPED_MARK;
 use tallyguard_supervisor::store::{StoreJob, StoreSupervisor};
 use tallyguard_supervisor::supervisor::Policy;
 
@@ -51,6 +52,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         Failure::usage("name the store's disk, with --dir or `dir` under [store]")
     })?;
     let manifest = mesh.choose_path(args.manifest, &config.manifest);
+    let mark = data_dir.join(STOPPED_MARK);
     let job = StoreJob {
         mesh: mesh.path.clone(),
         machine: machine.clone(),
@@ -62,7 +64,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         log: None,
     };
     crate::known_addresses::keep(Some(&mesh.path))?;
-    let _supervisor = StoreSupervisor::start(job, Policy { restart: true, pid_file: None })?;
+    let supervisor = StoreSupervisor::start(job, Policy { restart: true, pid_file: None })?;
     let (mut signals, mut is_ready) = (Signals::new([SIGINT, SIGTERM])?, false);
     let stop = loop {
         if is_ready {
@@ -80,5 +82,9 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         }
     };
     tracing::info!(signal = stop.and_then(signal_name), "stopping the store");
+    drop(supervisor);
+    if let Err(error) = std::fs::File::create(mark) {
+        tracing::warn!(%error, "a copy of the store's directory will count as a new disk");
+    }
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! What a store sends.
 
-use crate::{MAX_PIECE, MAX_VOLUMES_LISTED, StoreMessage};
+use crate::{MAX_PIECE, MAX_VOLUMES_LISTED, ReceiptReport, StoreMessage};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -91,6 +91,8 @@ pub enum FromStore {
     },
     /// The manifests of an offered volume, whose group no longer has the peer.
     Superseded(Bytes),
+    /// The answer to `AskReceipts`, in the order of its heads.
+    Receipts(Vec<ReceiptReport>),
 }
 
 /// A home's word that it holds a head.
@@ -212,6 +214,7 @@ impl StoreMessage for FromStore {
             Self::Bytes { bytes, .. } => bytes.len() <= MAX_PIECE,
             Self::Unknown(volumes) => volumes.len() <= MAX_VOLUMES_LISTED,
             Self::Surveyed(volumes) => volumes.len() <= MAX_VOLUMES_LISTED,
+            Self::Receipts(reports) => reports.len() <= MAX_VOLUMES_LISTED,
             _ => true,
         }
     }

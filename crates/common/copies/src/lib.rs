@@ -8,16 +8,18 @@
 //! |---|---|---|
 //! | A launch of a program | Attested, and for its own volume alone | The kinds from `Ask` to `Watch` |
 //! | A store of the same group | Attested | `Read`, `Suspect`, `Locate`, `Offer`, `Introduce` and `AskCover` |
-//! | A tool | Not attested | `Count` and `Survey` |
+//! | A tool | Not attested | `Count`, `Survey` and `AskReceipts` |
 //!
 //! Nothing that a store has said outlives its link: the store may since have lost its disk.
 #![forbid(unsafe_code)]
 #![warn(missing_docs, clippy::missing_errors_doc)]
 
 mod answer;
+mod receipts;
 mod request;
 
 pub use answer::{CopyStatus, Cover, FromStore, LinkRefusal, Shortfall, Vacancy};
+pub use receipts::{HeadPosition, ReceiptReport, ReceiptedRecords};
 pub use request::{Completes, FilePiece, ToStore};
 
 use serde::Serialize;

@@ -1,6 +1,6 @@
 //! What a caller sends.
 
-use crate::{MAX_PIECE, MAX_VOLUMES_LISTED, StoreMessage};
+use crate::{HeadPosition, MAX_PIECE, MAX_VOLUMES_LISTED, StoreMessage};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyguard_layout::{FileName, GroupId};
@@ -104,6 +104,9 @@ pub enum ToStore {
     /// In place of a beat, from an owner that the mesh leaves unanswered. It keeps a standby out only while the
     /// mesh is slow to answer the store too.
     Waiting,
+    /// A tool asks whether the store still has all that its machine gave receipts for, past each of these heads.
+    /// Answered with `Receipts`. A store of release 0.7 hangs up.
+    AskReceipts(Vec<HeadPosition>),
 }
 
 /// Part of a file. A store takes bytes that it has already, so a new link may start a file again.
@@ -140,6 +143,7 @@ impl StoreMessage for ToStore {
             Self::Append(piece) => fits(piece.offset, piece.bytes.len()),
             Self::Read { offset, length, .. } => fits(*offset, *length as usize),
             Self::Offer(volumes) => volumes.len() <= MAX_VOLUMES_LISTED,
+            Self::AskReceipts(heads) => heads.len() <= MAX_VOLUMES_LISTED,
             _ => true,
         }
     }

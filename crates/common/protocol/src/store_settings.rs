@@ -9,6 +9,10 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::str::FromStr;
 
+/// An empty file that a host leaves in its store's directory at an orderly stop. A copy of the directory that has it
+/// is taken to have all that the store gave receipts for.
+pub const STOPPED_MARK: &str = ".stopped";
+
 /// What the host tells a store at launch, as JSON.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreSettings {

@@ -1,6 +1,7 @@
 //! Starts a store.
 
 use crate::DirShelf;
+use crate::history_file::StoreHistory;
 use crate::metrics::StoreMetrics;
 use crate::shell::StoreShell;
 use crate::workers::{DiskUser, ShellMail, WorkerNews};
@@ -93,7 +94,8 @@ fn run<S: Shelf + Send + Sync + 'static>(
     };
     tracing::info!(listen = %settings.listen, directory = ?dir.path(), core.capacity, "the store has started");
     let disk = DiskUser::new(wrap(DirShelf::new(dir.clone())), metrics.clone());
-    let shell = StoreShell::new(credentials, &settings, core, listener, &disk, metrics)?;
+    let history = StoreHistory::open(&dir)?;
+    let shell = StoreShell::new(credentials, &settings, core, listener, &disk, history, metrics)?;
     let (mail, more_mail) = (shell.mail(), shell.mail());
     tallyguard_io::spawn("directory", move || watch_directory(&dir, &mail))?;
     tallyguard_io::spawn("briefings", move || read_briefings(&more_mail))?;

@@ -8,6 +8,8 @@
 mod agent_link;
 mod crew;
 mod dir_shelf;
+mod history;
+mod history_file;
 mod launch;
 mod links;
 mod metrics;

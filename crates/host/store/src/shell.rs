@@ -1,6 +1,7 @@
 //! The core and every socket. One of [the crew](crate::crew) at a time runs them.
 
 use crate::agent_link::AgentLink;
+use crate::history_file::StoreHistory;
 use crate::links::{FarEnd, LinkTable};
 use crate::metrics::StoreMetrics;
 use crate::workers::{DiskUser, ShellMail, StoreWorkers, WorkerNews};
@@ -12,7 +13,7 @@ use std::io::{self, ErrorKind};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tallyguard_copies::{FromStore, StoreMessage, ToStore};
+use tallyguard_copies::{FromStore, HeadPosition, StoreMessage, ToStore};
 use tallyguard_io::RateLimit;
 use tallyguard_protocol::head_reader::{HeadReader, ReadHead};
 use tallyguard_protocol::keys::Secret;
@@ -36,6 +37,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct StoreShell {
     core: StoreCore,
+    history: StoreHistory,
     credentials: Arc<Credentials>,
     briefing: HostBriefing,
     poll: Poll,
@@ -75,6 +77,7 @@ impl StoreShell {
         core: CoreSettings,
         listener: std::net::TcpListener,
         disk: &DiskUser,
+        history: StoreHistory,
         metrics: Arc<StoreMetrics>,
     ) -> io::Result<Self> {
         let (poll, credentials) = (Poll::new()?, Arc::new(credentials));
@@ -91,6 +94,7 @@ impl StoreShell {
         core.take_briefing(&settings.briefing);
         let mut shell = Self {
             core,
+            history,
             credentials,
             briefing: settings.briefing.clone(),
             poll,
@@ -255,6 +259,7 @@ impl StoreShell {
                 ReadHead::Refused(why) => Some(why),
                 _ => None,
             });
+            self.history.note_reading(&reading, None);
             self.give(StoreInput::Head(reading));
         }
     }
@@ -326,8 +331,16 @@ impl StoreShell {
             if end == FarEnd::Visitor {
                 self.links.set_end(token, end, self.now);
             }
-            let input = input.inspect_err(|error| self.warn("a link is dropped", error)).ok()?;
-            self.give(input);
+            match input.inspect_err(|error| self.warn("a link is dropped", error)).ok()? {
+                StoreInput::Request { message: ToStore::AskReceipts(heads), .. }
+                    if end == FarEnd::Visitor =>
+                {
+                    let report = |it: HeadPosition| self.history.report(it, None);
+                    let reports = heads.into_iter().map(report).collect();
+                    self.links.send(token, &FromStore::Receipts(reports));
+                }
+                input => self.give(input),
+            }
         }
         Some(())
     }
@@ -393,9 +406,13 @@ impl StoreShell {
                 }
             }
             StoreOutput::ReadHead { volume, ticket } => {
+                self.history.note_question(volume.id(), ticket);
                 self.agent.reader.ask(&volume, ticket, self.now)
             }
-            StoreOutput::ForgetHead(volume) => self.agent.reader.forget(volume),
+            StoreOutput::ForgetHead(volume) => {
+                self.history.forget(volume);
+                self.agent.reader.forget(volume)
+            }
             StoreOutput::Disk(job) => {
                 self.pass_job_on();
                 self.kept_job = Some(job);

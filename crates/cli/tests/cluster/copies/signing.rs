@@ -134,7 +134,7 @@ fn a_retired_volume_gives_its_space_back_and_its_stores_delete_it() {
     let host = &mesh.local.hosts()[0];
     host.start().unwrap();
     eventually("its files are gone", || {
-        host.data_dir.read_dir().unwrap().next().is_none().then_some(())
+        host.data_dir.read_dir().unwrap().all(|it| it.unwrap().path().is_file()).then_some(())
     });
 }
 

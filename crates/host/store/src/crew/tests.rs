@@ -1,6 +1,7 @@
 //! A whole store, with real threads and sockets, on a disk that stalls.
 
 use super::*;
+use crate::history_file::StoreHistory;
 use crate::metrics::StoreMetrics;
 use bytes::Bytes;
 use std::collections::BTreeSet;
@@ -9,6 +10,7 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Condvar;
 use std::time::Duration;
 use tallyguard_copies::{Completes, FilePiece, FromStore, StoreMessage, ToStore, Vacancy};
+use tallyguard_enclave::Dir;
 use tallyguard_layout::{FileKind, FileName};
 use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::envelope::{Envelope, Kind};
@@ -129,7 +131,10 @@ impl RunningStore {
         std::thread::spawn(move || serve_heads(&agent, &paper, &callers));
         let (shelf, metrics) = (StallingShelf::default(), Arc::new(StoreMetrics::default()));
         let disk = DiskUser::new(shelf.clone(), metrics.clone());
-        let shell = StoreShell::new(store, &settings, core, listener, &disk, metrics).unwrap();
+        let scratch = tempfile::tempdir().unwrap();
+        let history = StoreHistory::open(&Dir::at(scratch.path()).unwrap()).unwrap();
+        let shell =
+            StoreShell::new(store, &settings, core, listener, &disk, history, metrics).unwrap();
         std::thread::spawn(move || run(shell, disk));
         Self { shelf, address, machine, owners }
     }
