@@ -75,3 +75,26 @@ The cost is that a tenant's own name must be encoded, or replaced by a number.
 
 A drain beside a silent cell looked just like a drain of a compromised cell that lists that cell's volume ([S40](bugs/S40-a-drain-signed-for-any-id-that-its-cell-listed.md)).
 The tools chose to go on. Now they stop, and `--unasked` makes it the operator's choice. `--to` and `--among` no longer keep a cell from being asked, which had opened the same hole with every cell up.
+
+## Release 0.8: every cell owns its names
+
+Three limits were left: a lone cell ([N03](bugs/N03-new-signed-a-name-in-use.md)), a failed command with no id ([Z70](bugs/Z70-a-killed-creation-left-its-manifest-and-its-note.md)), and cells below
+level 7 ([X455](bugs/X455-a-name-of-0.5-passes-for-new.md)). In each, something other than the cell's receipt decided. The notes alone had had four bugs. Now there is one rule: every command has a request id, and
+exits 0 only on the cell's word for it. The notes, their locks and stamps, and the tools' two entries for level 6 are deleted, which is about 300 lines.
+
+| Question | Option | Verdict |
+|---|---|---|
+| A command has no id | Require `--request` | Breaks every script that creates volumes. |
+| | **Draw an id, and print it before anything is sent** | Chosen. Only the retry of a command that had won its names changes. |
+| A lone cell is still at level 7 | Warn, and go on | Exit 0 would be false, and those names would stay unprotected after the upgrade. |
+| | Refuse | No volume could be created while the nodes are upgraded. |
+| | **Use the order number as a compare-and-swap** | Chosen. Release 0.7's nodes already take `Enter`. The record has no ticket, so a retry elsewhere is refused. |
+| A limited key has no `set-program` | Demand that right | Jobs that follow 0.7's manual would stop. |
+| | **Allow plain names without it** | Chosen. Its manifests would create those records anyway. They count against its share of entered records. |
+| A name is signed without `--new` | Tell the cell if it answers | It cannot close the hole, since signing with no network is promised. It stays a limit, which the model shows. |
+
+The model now has the lone cell, its upgrade and seven planted bugs. The simulator races five rivals for plain names too, and catches a restricted cell that takes one.
+A lone cell's `--new` costs one commit in place of a listing and three syncs. A name that never boots now takes a record.
+
+**The tools of 0.4.** A new signing key's file has version 2, which no earlier release reads. Replacing the keys and raising the signer floor so shuts those tools out.
+A `dev` mesh keeps version 1, since an earlier release's `run` signs with that key.

@@ -18,4 +18,6 @@ still moving to, so honest boots were refused. The simulator showed that in abou
 
 **Open.** A compromised first cell serves whatever 0.4's tools sign for it, and those tools believe a compromised cell after a retirement. No code of this release takes part in either, so none can mend them. They are in `limits_that_remain` of the models `names` and `retiring`.
 
+**Since release 0.8** those tools cannot read a new signing key, so replacing the keys ends both. The test is `the_tools_of_0_4_refuse_a_new_signing_key`.
+
 **What its tester tried.** The first script passes. The fix makes a program of 0.5 report a lost record as a new volume, and not as `mesh_behind` (X83). That has since been fixed.

@@ -1,6 +1,6 @@
 # With `--cell` or its variable, `--new` signed another program's live volume
 
-Status: fixed; a lone cell's unbooted names are a limit
+Status: fixed, in a lone cell too
 
 Found by: a tester who ran a fleet of ten cells as a new user
 
@@ -69,3 +69,10 @@ The test is `known_issue_a_command_that_is_killed_after_its_last_entry_is_retrie
 
 Release 0.7 replaces the two entries with [a request id](../request-ids.md). That ends the race, the silent cell and the lost retry, from level 6.
 The tests are in `births/requests.rs` and `upgrade/new_names.rs`. `limit_two_directories_of_a_lone_cell_both_create_a_name_until_it_boots` shows what remains.
+
+## A lone cell
+
+A tester of the promises showed that two directories of a mesh of one cell both got exit 0, and one tenant read the other's secret. From level 8 that cell takes the same `Create`, and
+[below it an order decides](../request-ids.md#release-08-every-cell-owns-its-names), where the costs are too.
+
+**Tests.** `a_lone_cell_keeps_a_name_from_every_other_directory_before_it_boots`, and `a_lone_cell_of_0_7_gives_each_name_to_one_command_before_and_after_its_upgrade`.

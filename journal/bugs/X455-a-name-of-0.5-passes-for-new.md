@@ -1,6 +1,6 @@
 # A name that 0.5 created passes for new in another directory, until it boots
 
-Status: fixed from level 7
+Status: fixed
 Found by: the tester of the redesign of `--new` and of pending floors
 
 **How it showed.** Both commands exited 0, as they do in 0.5. So it is in a cell below level 6.
@@ -11,4 +11,6 @@ Found by: the tester of the redesign of `--new` and of pending floors
 
 **Fix.** A retry now has [a ticket](../request-ids.md), so `Create` can refuse a record that has none.
 
-**Tests.** `a_name_that_was_entered_with_no_ticket_is_not_new`, and `limit_below_level_7_a_name_with_no_ticket_is_new_to_another_directory`.
+A cell below level 7 cannot do so, and since release 0.8 the tools create no tagged name there. That costs a mesh of 0.6 its `--new` until its nodes are upgraded.
+
+**Tests.** `a_name_that_was_entered_with_no_ticket_is_not_new`, and `a_cell_that_cannot_prove_a_tagged_name_new_creates_none_until_its_upgrade`.

@@ -68,13 +68,13 @@ impl Setup<'_> {
                 |&it: &usize| self.cell_of(it) == number && self.has_host(workload.host_of(it));
             let programs = (0..workload.fleet.programs).filter(is_ours);
             let names = Vec::from_iter(programs.map(|it| tag.name(&self.volume_of(it))));
-            let new = |name| NewName { name, ticket, needs_proof: false };
+            let new = |name| NewName { name, is_registered: false };
             let names = Vec::from_iter(names.iter().map(new));
             births::create(
                 &site.dir,
                 &site.signer,
                 &cell,
-                (&names, Some(BENCHMARK_PROGRAM)),
+                (&names, Some(BENCHMARK_PROGRAM), ticket),
                 TIMEOUT,
             )
         };

@@ -12,7 +12,7 @@ use tallyguard_ops::stores::plan::store_manifest_path;
 use tallyguard_ops::stores::signing::{CopiesWanted, SpaceWanted};
 use tallyguard_ops::volumes::{old_cells, without_long_destroyed};
 use tallyguard_pack::Invocation;
-use tallyguard_protocol::ids::CellId;
+use tallyguard_protocol::ids::{CellId, Hash};
 
 /// Sign the permission to launch a program, a node or a store.
 #[derive(clap::Args)]
@@ -74,7 +74,8 @@ enum Verb {
         #[arg(long)]
         new: bool,
         /// Your id for this creation, such as an order number. With the same id it can be run again,
-        /// in any mesh directory, until a volume boots. Never give two tenants one id.
+        /// in any mesh directory, until a volume boots. Never give two tenants one id. The default is
+        /// a random id, which is printed.
         #[arg(long, value_name = "ID", requires = "new")]
         #[arg(value_parser = NonEmptyStringValueParser::new())]
         request: Option<String>,
@@ -163,9 +164,15 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             let (hash, security_version) = (manifests::measure(&path)?, image.security_version);
             let files = manifests::measure_files(&files, &args)?;
             let release = Release { program: name, image: hash, args, files, security_version };
+            let is_drawn = new && request.is_none();
+            let request = request.unwrap_or_else(|| format!("{:.32}", Hash::random()));
+            if is_drawn {
+                // Before anything is sent, since the command may be killed.
+                logging::say(format_args!("note: to repeat this command, add --request {request}"));
+            }
             let hints = Hints {
                 newness: match new {
-                    true => Newness::All { request: request.as_deref() },
+                    true => Newness::All { request: &request },
                     false => Newness::Unstated,
                 },
                 cell,

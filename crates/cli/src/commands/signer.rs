@@ -59,7 +59,12 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     };
     let limits = (limits != Limits::default()).then_some(limits);
     let authority = mesh.authority;
-    let key = keys::create_signer(&authority, serial, limits.clone(), &file)?;
+    let key = keys::create_signer(
+        &authority,
+        serial,
+        limits.clone(),
+        (&file, keys::KeyPurpose::Operator),
+    )?;
     let (delegation, mesh) = (keys::delegation_path(&file), authority.fingerprint());
     Ok(output.print(
         &json!({"key": key, "serial": serial, "limits": limits, "mesh": mesh}),

@@ -1,8 +1,8 @@
-//! Creating volumes in a mesh of several cells.
+//! Creating volumes.
 //!
 //! A name has another id in each cell, so no cell can tell that it is in use in another. Instead each
 //! cell is restricted to the names that end in its own [`Tag`], and a [`VolumeCreation`] creates
-//! those. Below level 7 a [`VolumeEntry`] does.
+//! those. Below level 7 a [`VolumeEntry`] does. A mesh's only cell takes creations of plain names.
 
 use crate::authority::{Authority, Delegated};
 use crate::floors::FloorLevels;
@@ -17,8 +17,8 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 
 pub const TAGS_FROM_LEVEL: u8 = 5;
-pub const TICKETS_FROM_LEVEL: u8 = 6;
 pub const CREATIONS_FROM_LEVEL: u8 = 7;
+pub const PLAIN_CREATIONS_FROM_LEVEL: u8 = 8;
 
 /// What ends every name that one identity of a restricted cell creates.
 ///
@@ -158,14 +158,25 @@ impl Statement for VolumeCreation {
     const KIND: &'static str = "creation of volumes";
 
     fn is_within(&self, limits: &Limits) -> bool {
-        limits.allow_entry(&self.names, self.program.as_deref())
+        limits.allow_creation(&self.names, self.program.as_deref())
     }
 }
 
 impl Limits {
-    pub fn allow_entry(&self, names: &[String], program: Option<&str>) -> bool {
-        self.orders.contains(&OrderKind::SetProgram)
-            && names.iter().all(|name| self.allow_volume(name))
+    fn allow_entry(&self, names: &[String], program: Option<&str>) -> bool {
+        self.orders.contains(&OrderKind::SetProgram) && self.allow_names(names, program)
+    }
+
+    /// Plain names need no order, since the key's manifests would create them at their first boots.
+    pub fn allow_creation(&self, names: &[String], program: Option<&str>) -> bool {
+        match names.iter().all(|name| Tag::ending(name).is_none()) {
+            true => self.allow_names(names, program),
+            false => self.allow_entry(names, program),
+        }
+    }
+
+    fn allow_names(&self, names: &[String], program: Option<&str>) -> bool {
+        names.iter().all(|name| self.allow_volume(name))
             && program.is_none_or(|program| self.allow_program(program))
     }
 }

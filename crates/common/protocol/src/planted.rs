@@ -74,6 +74,7 @@ pub enum Bug {
     EntryIgnoresTheTag,
     CreationIgnoresTheTicket,
     CreationTakesAnUntakenName,
+    AnyCellCreatesPlainNames,
     RestrictedCellTakesOldEntries,
     RecoveryIgnoresLaterBallot,
     RecoveryDropsGuards,

@@ -156,7 +156,7 @@ fn make_keys(dir: &Path) -> Result<()> {
     }
     keys::create_platform_root(&dir.join(PLATFORM_ROOT))?;
     let (roots, _, authority) = load_roots(dir)?;
-    keys::create_signer(&authority, 1, None, &dir.join(SIGNER))?;
+    keys::create_signer(&authority, 1, None, (&dir.join(SIGNER), keys::KeyPurpose::Throwaway))?;
 
     let path = keys::delegation_path(&dir.join(SIGNER));
     let mut delegation = ForRoots::<Delegation>::load(&path)?;

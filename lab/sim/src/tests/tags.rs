@@ -25,7 +25,7 @@ const FORBIDDEN: [&str; 2] = ["plain", "anothers@0123456789abcdef"];
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Rival {
     Creates(&'static str),
-    /// As the tools do for a cell of level 6.
+    /// As the tools of 0.7 do for a cell of level 6.
     Takes(&'static str),
     /// As release 0.5 does.
     HasNoTicket,
@@ -65,9 +65,10 @@ impl World {
     }
 
     /// Each rival tries each name twice during the chaos.
-    fn race(&mut self, cell: usize, tag: Tag) -> Vec<Bid> {
+    fn race(&mut self, cell: usize, tag: Option<Tag>) -> Vec<Bid> {
         let mut bids = Vec::new();
-        for name in (0..6).map(|number| tag.name(&format!("contested-{number}"))) {
+        for stem in (0..6).map(|number| format!("contested-{number}")) {
+            let name = tag.map_or(stem.clone(), |tag| tag.name(&stem));
             for rival in [RIVALS, RIVALS].concat() {
                 let (request, time) =
                     (self.request_of(rival, cell, &name), self.rng.up_to(self.plan.chaos));
@@ -151,6 +152,10 @@ impl World {
             let time = self.now + self.rng.up_to(self.plan.chaos);
             self.send_and_forget(cell, self.entry(cell, name), time);
         }
+        for name in FORBIDDEN.repeat(3) {
+            let time = self.now + self.rng.up_to(self.plan.chaos);
+            self.send_and_forget(cell, self.request_of(Rival::Creates("1"), cell, name), time);
+        }
         Ok(tag)
     }
 }
@@ -163,7 +168,7 @@ fn play(seed: u64) -> Checked<usize> {
     let mut bids = Vec::new();
     for cell in 0..world.cells.len() {
         let tag = world.tag(cell)?;
-        bids.extend(world.race(cell, tag));
+        bids.extend(world.race(cell, Some(tag)));
     }
     world.chaos()?;
     world.finish()?;
@@ -186,7 +191,18 @@ fn play(seed: u64) -> Checked<usize> {
     world.check_winners(bids)
 }
 
-fn play_all(seeds: std::ops::Range<u64>) {
+/// The same race in cells that are not restricted, for plain names.
+fn play_unrestricted(seed: u64) -> Checked<usize> {
+    let mut rng = SeededRng::new(seed);
+    let mut world = World::new(Plan::draw(&mut rng), rng);
+    world.set_up()?;
+    let bids = (0..world.cells.len()).flat_map(|cell| world.race(cell, None)).collect();
+    world.chaos()?;
+    world.finish()?;
+    world.check_winners(bids)
+}
+
+fn play_all(play: fn(u64) -> Checked<usize>, seeds: std::ops::Range<u64>) {
     let won = AtomicUsize::new(0);
     on_all_cores(seeds.clone(), |seed| {
         let names = play(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
@@ -197,18 +213,28 @@ fn play_all(seeds: std::ops::Range<u64>) {
 
 #[test]
 fn restricted_cells_keep_every_promise_and_create_only_their_own_names() {
-    play_all(0..80);
+    play_all(play, 0..80);
+}
+
+#[test]
+fn a_cell_that_is_not_restricted_gives_each_plain_name_to_one_command() {
+    play_all(play_unrestricted, 0..80);
+    let is_caught =
+        |seed| play_unrestricted(seed).is_err_and(|why| why.contains("several winners"));
+    assert!(Bug::CreationIgnoresTheTicket.plant(|| (0..10).any(is_caught)));
 }
 
 #[test]
 #[ignore = "more seeds"]
 fn so_they_do_in_thousands_of_seeds() {
-    play_all(80..3000);
+    play_all(play, 80..3000);
 }
 
 #[test]
 fn a_cell_that_creates_another_name_is_caught() {
-    for bug in [Bug::EntryIgnoresTheTag, Bug::RestrictedCellTakesOldEntries] {
+    for bug in
+        [Bug::EntryIgnoresTheTag, Bug::AnyCellCreatesPlainNames, Bug::RestrictedCellTakesOldEntries]
+    {
         let is_caught = |seed| play(seed).is_err_and(|why| why.contains("lacks its tag"));
         assert!(bug.plant(|| (0..10).any(is_caught)), "{bug:?}");
     }

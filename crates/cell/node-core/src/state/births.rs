@@ -1,4 +1,4 @@
-//! Creating volumes in a cell that is one of several. A manifest alone creates nothing there.
+//! Creating volumes before they boot. In a cell that is one of several, a manifest alone creates nothing.
 //!
 //! See [`tallyguard_protocol::naming`]. A cell that release 0.4 set up takes numbered orders of any
 //! name instead, until it is restricted.
@@ -10,7 +10,7 @@ use std::sync::{Arc, LazyLock};
 use tallyguard_protocol::authority::{Authority, Delegation};
 use tallyguard_protocol::ids::{CellId, Hash, ProgramId, VolumeId};
 use tallyguard_protocol::naming::{
-    EntryStep, EntryTicket, Naming, SignedCreation, SignedEntry, Tag,
+    EntryStep, EntryTicket, Naming, PLAIN_CREATIONS_FROM_LEVEL, SignedCreation, SignedEntry, Tag,
 };
 use tallyguard_protocol::order::{
     BENCHMARK_PROGRAM, ENTERED_ONLY, MovingVolume, OrderRefused, SignedOrder,
@@ -139,10 +139,14 @@ impl State {
         if signer.serial < self.floors.signer {
             return Err(OrderRefused::SignerRetired);
         }
-        let tag = self.tag_of(cell).ok_or(OrderRefused::NotItsTag)?;
+        let (tag, takes_plain_names) = (self.tag_of(cell), self.takes_plain_names(rule));
+        if tag.is_none() && !takes_plain_names {
+            return Err(OrderRefused::NotItsTag);
+        }
         let mut changed = BTreeSet::new();
         for name in names {
-            if Tag::ending(name) != Some(tag) && !Bug::EntryIgnoresTheTag.is_planted() {
+            let is_its = Tag::ending(name).map_or(takes_plain_names, |it| Some(it) == tag);
+            if !is_its && !Bug::EntryIgnoresTheTag.is_planted() {
                 return Err(OrderRefused::NotItsTag);
             }
             let volume = VolumeId::new(self.lineage, name);
@@ -156,6 +160,13 @@ impl State {
             return Err(OrderRefused::CellFull);
         }
         Ok(changed)
+    }
+
+    /// Only while no other cell can have the name.
+    fn takes_plain_names(&self, rule: TicketRule) -> bool {
+        matches!(rule, TicketRule::Create(_))
+            && self.level >= PLAIN_CREATIONS_FROM_LEVEL
+            && (!self.awaits_entries() || Bug::AnyCellCreatesPlainNames.is_planted())
     }
 
     /// Whether an entry changes a `row` that exists. None if that refuses it.

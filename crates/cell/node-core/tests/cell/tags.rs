@@ -95,6 +95,22 @@ fn a_creation_takes_only_names_with_no_record_or_an_unused_one_of_its_own_reques
 }
 
 #[test]
+fn only_a_cell_of_level_8_that_is_not_restricted_creates_plain_names() {
+    assert_eq!(create(&mut Cell::found_at(7, 3, 0), "1", &["a"]), Err(OrderRefused::NotItsTag));
+    let mut cell = Cell::found(3, 0);
+    let refusal = Err(OrderRefused::NotNew(cell.caller("a").volume));
+    assert_eq!(
+        ["1", "2", "1"].map(|id| create(&mut cell, id, &["a"])),
+        [Ok(()), refusal.clone(), Ok(())]
+    );
+    cell.written_volume("a");
+    assert_eq!(create(&mut cell, "1", &["a"]), refusal);
+    assert_eq!(create(&mut cell, "1", &["b@0123456789abcdef"]), Err(OrderRefused::NotItsTag));
+    cell.order(Action::Restrict).unwrap();
+    assert_eq!(create(&mut cell, "1", &["b"]), Err(OrderRefused::NotItsTag));
+}
+
+#[test]
 fn a_cell_of_level_6_takes_no_creation() {
     let mut cell = Cell::found_at(6, 3, 0);
     cell.order(Action::Restrict).unwrap();

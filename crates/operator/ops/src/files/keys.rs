@@ -29,7 +29,20 @@ pub struct RootKey(Secret);
 
 /// Signs manifests and orders, once the roots have signed its delegation.
 #[derive(Serialize, Deserialize)]
-pub struct SignerKey(Secret);
+#[serde(transparent)]
+pub struct SignerKey {
+    secret: Secret,
+    #[serde(skip)]
+    purpose: KeyPurpose,
+}
+
+#[derive(Clone, Copy, Default)]
+pub enum KeyPurpose {
+    #[default]
+    Operator,
+    /// A `dev` mesh has one directory, and any release's `run` may sign with its key.
+    Throwaway,
+}
 
 /// A statement on its way round the holders of the root keys.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -59,7 +72,17 @@ impl Document for RootKey {
 
 impl Document for SignerKey {
     const FORMAT: &'static str = "signing key";
+    /// Its content is that of version 1, but the tools of release 0.4 refuse it. They would let a
+    /// compromised cell give a name a second volume.
+    const VERSION: u32 = 2;
     const SECRET: bool = true;
+
+    fn version(&self) -> u32 {
+        match self.purpose {
+            KeyPurpose::Operator => 2,
+            KeyPurpose::Throwaway => 1,
+        }
+    }
 }
 
 impl Document for PlatformRoot {
@@ -177,12 +200,12 @@ pub fn create_signer(
     authority: &Authority,
     serial: u32,
     limits: Option<Limits>,
-    path: &Path,
+    (path, purpose): (&Path, KeyPurpose),
 ) -> Result<PublicKey> {
     limits.iter().try_for_each(check_limits)?;
     ensure_absent(&delegation_path(path))?;
-    let secret = SignerKey(Secret::random());
-    let key = SigningKey::new(&secret.0).public();
+    let secret = SignerKey { secret: Secret::random(), purpose };
+    let key = SigningKey::new(&secret.secret).public();
     secret.create(path)?;
     let mesh = Some(authority.fingerprint());
     let statement = Signed::draft(Delegation { key, serial, limits, mesh });
@@ -230,7 +253,7 @@ pub fn check_may_order(signer: &Signer, action: &Action) -> Result<()> {
 
 /// Loads the signing key at `path`, if `authority` has delegated to it.
 pub fn load_signer(authority: &Authority, path: &Path) -> Result<Signer> {
-    let key = SigningKey::new(&SignerKey::load(path)?.0);
+    let key = SigningKey::new(&SignerKey::load(path)?.secret);
     let file = delegation_path(path);
     let ForRoots { authority: made_for, statement: delegation } = ForRoots::load(&file)?;
     // For a key of release 0.1 or 0.2, only its file says which mesh it was made for.

@@ -91,7 +91,7 @@ pub enum Newness<'a> {
     /// Only a lone cell's can be, and nothing shows that they are.
     Unstated,
     /// Each is, and no other command may have it. Commands with one request id count as the same.
-    All { request: Option<&'a str> },
+    All { request: &'a str },
     /// Those that the register lacks, which commands may share.
     Unlisted,
 }
@@ -231,19 +231,14 @@ pub fn sign_programs(
     }
     birthplaces.check_tagged_names(&unlisted, hints.timeout)?;
     copies::check(mesh, signer, release, (&mut register, volumes), &birthplaces, hints)?;
-    let owner = HeldNames::begin(mesh, volumes, &unlisted, hints)?;
-    let mut settle = || {
-        birthplaces.win(mesh, signer, (&owner, claimant(release, hints)), hints.timeout)?;
-        if claims(release, hints) {
-            let unassigned = without_program(&mut register, release, volumes, hints)?;
-            first_program::assign(mesh, signer, (&unassigned, &release.program), hints.timeout)?;
-        }
-        enter_in_register(mesh, signer, release, volumes, (&birthplaces, &owner), hints)
-    };
-    let (homes, copies): (Vec<_>, Vec<_>) = match settle() {
-        Ok(entered) => entered.into_iter().unzip(),
-        Err(why) => return Err(owner.fail(why)),
-    };
+    let owner = HeldNames::begin(mesh, volumes, hints.newness)?;
+    birthplaces.win(mesh, signer, (&owner, claimant(release, hints)), hints.timeout)?;
+    if claims(release, hints) {
+        let unassigned = without_program(&mut register, release, volumes, hints)?;
+        first_program::assign(mesh, signer, (&unassigned, &release.program), hints.timeout)?;
+    }
+    let entered = enter_in_register(mesh, signer, release, volumes, (&birthplaces, &owner), hints)?;
+    let (homes, copies): (Vec<_>, Vec<_>) = entered.into_iter().unzip();
     let pins = pins.of(&homes)?;
     let copies = copies::to_sign(mesh, &homes, &copies)?;
     let placed: Vec<_> = volumes.iter().zip(&homes).zip(copies).collect();
@@ -252,7 +247,7 @@ pub fn sign_programs(
         let manifest = release.manifest(volume, born_in, cell).with_copies(copies.clone());
         signer.sign(manifest.checking_later(hints.checks_later))
     });
-    owner.finish(|| keep(&signed)).map(|()| signed)
+    keep(&signed).map(|()| signed)
 }
 
 /// Release 0.1 recorded no programs, so one of its volumes may well have a program beyond ASCII.

@@ -31,6 +31,8 @@ pub(super) struct Birthplaces {
     tagged: BTreeMap<Tag, (Cell, Lineage, Vec<String>)>,
     /// These create any name at its first boot. Only a `dev` mesh has more than one.
     open: BTreeMap<Lineage, Cell>,
+    /// The plain names that the one open cell must give to this command and no other.
+    exclusive: Vec<String>,
 }
 
 impl Birthplaces {
@@ -47,6 +49,9 @@ impl Birthplaces {
                 None if (are_new || mesh.config.cells.len() == 1) && !gaps::needs_tags(mesh)? => {
                     for cell in cells_in_use(mesh, hints.cell)? {
                         found.open.insert(cell.charter()?.body.rules.lineage(), cell);
+                    }
+                    if found.open.len() == 1 && matches!(hints.newness, Newness::All { .. }) {
+                        found.exclusive = names;
                     }
                 }
                 _ if !are_new => return Err(not_listed(name)),
@@ -89,7 +94,7 @@ impl Birthplaces {
         }
     }
 
-    /// Has each tagged name's cell give it to its `owner`, unless it is another command's.
+    /// Has each name's cell give it to its `owner`, unless it is another command's.
     pub fn win(
         &self,
         mesh: &MeshDir,
@@ -97,12 +102,14 @@ impl Birthplaces {
         (owner, program): (&HeldNames, Option<&str>),
         timeout: Duration,
     ) -> Result<()> {
-        let create = |(cell, _, names): &(Cell, Lineage, Vec<String>)| {
-            let names = Vec::from_iter(names.iter().filter_map(|name| owner.new_name(name)));
-            births::create(mesh, signer, cell, (&names, program), timeout)
+        let create = |(cell, names): (&Cell, &Vec<String>)| {
+            let names = Vec::from_iter(names.iter().map(|name| owner.new_name(name)));
+            births::create(mesh, signer, cell, (&names, program, owner.ticket()), timeout)
         };
-        let failures =
-            in_parallel(self.tagged.values(), create).into_iter().filter_map(Result::err);
+        let tagged = self.tagged.values().map(|(cell, _, names)| (cell, names));
+        let plain = self.open.values().map(|cell| (cell, &self.exclusive));
+        let asked = tagged.chain(plain.filter(|(_, names)| !names.is_empty()));
+        let failures = in_parallel(asked, create).into_iter().filter_map(Result::err);
         // One cell's silence must not hide another's refusal.
         failures.min_by_key(|why| why.is::<Unavailable>()).map_or(Ok(()), Err)
     }
@@ -135,7 +142,13 @@ impl Birthplaces {
                 gaps::check_is_gone(mesh, "this signing key", other)?;
             }
         }
-        self.open.values().try_for_each(|cell| check_are_unused(cell, (new, unlisted), hints))
+        let unasked = if self.exclusive.is_empty() { new } else { &[] };
+        for cell in self.open.values() {
+            if check_are_unused(cell, (unasked, unlisted), hints)? {
+                return Err(needs_a_tag(new[0]));
+            }
+        }
+        Ok(())
     }
 }
 
@@ -157,14 +170,15 @@ fn check_have_no_twin(cell: &Cell, names: &[&String], timeout: Duration) -> Resu
 }
 
 /// Unless they are said to be new, it passes if `cell` is down: a mesh of one cell signs with no network.
+/// Returns whether the cell says that it creates only tagged names.
 fn check_are_unused(
     cell: &Cell,
     (names, unlisted): (&[&String], &[&String]),
     hints: Hints,
-) -> Result<()> {
+) -> Result<bool> {
     let are_new = hints.newness != Newness::Unstated;
     if !are_new && unlisted.iter().all(|name| spelling::likely_twins(name).is_empty()) {
-        return Ok(());
+        return Ok(false);
     }
     let Some(review) = gaps::review_unless_down(cell, hints.timeout)? else {
         if are_new {
@@ -175,7 +189,7 @@ fn check_are_unused(
             ));
         }
         say(format_args!("note: cell {} is down, so the names may be in use", cell.name));
-        return Ok(());
+        return Ok(false);
     };
     check_have_no_twin(cell, unlisted, hints.timeout)?;
     if are_new
@@ -184,7 +198,7 @@ fn check_are_unused(
     {
         return Err(NotNew { name, cell: cell.name.to_string() }.with_advice());
     }
-    if review.view.awaits_entries() { Err(needs_a_tag(names[0])) } else { Ok(()) }
+    Ok(review.view.awaits_entries())
 }
 
 fn with_a_record<'a>(

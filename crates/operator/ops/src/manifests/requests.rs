@@ -1,93 +1,41 @@
 //! Which command a new name belongs to.
 //!
-//! A ticket stands for a command and its retries. A tagged name's cell keeps it until the first boot. A
-//! lone cell has no record by then, so there only the mesh directory can tell two commands apart.
+//! A ticket stands for a request id, and so for a command and its retries. A name's cell keeps it until
+//! the first boot, and the register for good.
 
-use super::{Hints, Newness};
+use super::Newness;
 use crate::MeshDir;
-use crate::files::document::create_dir;
-use crate::records::entering::HeldNotes;
 use crate::records::register::{Register, RegisterEntry};
 use crate::volumes::births::{NewName, NotNew};
 use anyhow::Result;
-use std::collections::{BTreeMap, BTreeSet};
-use std::path::{self, Path};
-use std::time::Duration;
-use tallyguard_daemon::logging::say;
-use tallyguard_protocol::ids::Hash;
+use std::collections::BTreeSet;
 use tallyguard_protocol::naming::{EntryTicket, Tag};
 
-/// A command's hold on its names, from before it changes anything until it has kept their manifests.
+/// The names that a command creates.
 pub(super) struct HeldNames<'a> {
     mesh: &'a MeshDir,
-    names: BTreeSet<&'a String>,
-    /// The names that it creates.
-    tickets: BTreeMap<&'a String, EntryTicket>,
-    /// Whether it must be the only one to create them.
-    is_exclusive: bool,
-    /// The ticket of its request id, which the register keeps.
+    /// None unless it must be the only one to create them.
     pub request: Option<EntryTicket>,
-    /// Those that the register had already, with no request id.
+    /// Those that the register had already, and that may be this request's.
     registered: BTreeSet<&'a String>,
-    notes: Option<HeldNotes>,
-    out: Option<&'a Path>,
-    timeout: Duration,
 }
 
 impl<'a> HeldNames<'a> {
     /// Fails if the mesh directory shows that a name which is said to be new is another command's.
-    pub fn begin(
-        mesh: &'a MeshDir,
-        volumes: &'a [String],
-        unlisted: &[&'a String],
-        Hints { newness, out, timeout, .. }: Hints<'a>,
-    ) -> Result<Self> {
-        let mut it = Self {
-            mesh,
-            names: volumes.iter().collect(),
-            tickets: BTreeMap::new(),
-            is_exclusive: matches!(newness, Newness::All { .. }),
-            request: None,
-            registered: BTreeSet::new(),
-            notes: None,
-            out,
-            timeout,
-        };
-        match newness {
-            Newness::Unstated => {}
-            Newness::Unlisted => {
-                let shared = EntryTicket::of_request("");
-                it.tickets = unlisted.iter().map(|&name| (name, shared)).collect();
+    pub fn begin(mesh: &'a MeshDir, volumes: &'a [String], newness: Newness) -> Result<Self> {
+        let mut it = Self { mesh, request: None, registered: BTreeSet::new() };
+        let Newness::All { request } = newness else { return Ok(it) };
+        it.request = Some(EntryTicket::of_request(request));
+        let mut register = Register::read(&mesh.path)?;
+        for name in volumes {
+            let Some(entry) = register.get(name)? else { continue };
+            // A tagged name that the register has also has a record, whose ticket decides.
+            if entry.request == it.request || Tag::ending(name).is_some() {
+                it.registered.insert(name);
             }
-            Newness::All { request: Some(id) } => {
-                let ticket = EntryTicket::of_request(id);
-                (it.request, it.tickets) =
-                    (Some(ticket), volumes.iter().map(|it| (it, ticket)).collect());
-                // Its cell may yet show that it is this request's.
-                it.check_register(|name| Tag::ending(name).is_some())?;
-            }
-            Newness::All { request: None } => {
-                let names = it.names.clone();
-                let check =
-                    |begun: &BTreeSet<&String>| it.check_register(|name| begun.contains(name));
-                let (notes, tickets) =
-                    HeldNotes::begin(mesh, (&names, place(out)?), check, timeout)?;
-                (it.notes, it.tickets) = (Some(notes), tickets);
-            }
+            it.check_owns(name, &entry)?;
         }
         Ok(it)
-    }
-
-    fn check_register(&mut self, may_be_ours: impl Fn(&String) -> bool) -> Result<()> {
-        let mut register = Register::read(&self.mesh.path)?;
-        for &name in &self.names {
-            let Some(entry) = register.get(name)? else { continue };
-            if entry.request.is_none() && may_be_ours(name) {
-                self.registered.insert(name);
-            }
-            self.check_owns(name, &entry)?;
-        }
-        Ok(())
     }
 
     /// For a name that the register has. Call it again under the register's lock.
@@ -96,7 +44,7 @@ impl<'a> HeldNames<'a> {
             None => self.registered.contains(name),
             request => request == self.request,
         };
-        if is_ours || !self.is_exclusive {
+        if is_ours || self.request.is_none() {
             return Ok(());
         }
         let born_in = entry.home.born_in.route();
@@ -104,42 +52,12 @@ impl<'a> HeldNames<'a> {
         Err(NotNew { name: name.clone(), cell }.with_advice())
     }
 
-    /// What to ask a cell for. None if the command does not create the name.
-    pub fn new_name<'b>(&self, name: &'b String) -> Option<NewName<'b>> {
-        let needs_proof = self.request.is_some() && self.registered.contains(name);
-        self.tickets.get(name).map(|&ticket| NewName { name, ticket, needs_proof })
+    /// Commands with no request id share their names.
+    pub fn ticket(&self) -> EntryTicket {
+        self.request.unwrap_or_else(|| EntryTicket::of_request(""))
     }
 
-    /// Has `keep` store the manifests. The names are then new to no command but the same request. If it
-    /// is cut off, some may be stored, so only a command that would replace those counts as a retry.
-    pub fn finish(self, keep: impl FnOnce() -> Result<()>) -> Result<()> {
-        let notes = match self.notes {
-            Some(notes) => {
-                // A retry may still put right a directory that cannot be made.
-                self.out.map(create_dir).transpose()?;
-                notes
-            }
-            None => HeldNotes::of(self.mesh, &self.names, self.timeout)?,
-        };
-        let notes = notes.narrow_to(self.mesh, &self.names, place(self.out)?)?;
-        keep()?;
-        notes.end(self.mesh, &self.names)
+    pub fn new_name<'b>(&self, name: &'b String) -> NewName<'b> {
+        NewName { name, is_registered: self.registered.contains(name) }
     }
-
-    /// Returns `why`. If that shows a name to be another command's, no note of it is left to pile up.
-    pub fn fail(self, why: anyhow::Error) -> anyhow::Error {
-        if let Some((notes, NotNew { name, .. })) = self.notes.zip(why.downcast_ref())
-            && let Err(failure) = notes.end(self.mesh, &[name].into())
-        {
-            say(format_args!("warning: {failure:#}"));
-        }
-        why
-    }
-}
-
-/// Stands for where a command puts its manifests.
-fn place(out: Option<&Path>) -> Result<Hash> {
-    let out = out.map(path::absolute).transpose()?.unwrap_or_default();
-    let parts = Vec::from_iter(out.iter().map(|part| part.as_encoded_bytes()));
-    Ok(Hash::of("tallyguard place of manifests", &parts))
 }

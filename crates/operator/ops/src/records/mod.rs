@@ -2,7 +2,6 @@
 
 pub mod directory;
 pub mod enrolment;
-pub(crate) mod entering;
 pub mod exported;
 pub(crate) mod floor_advice;
 pub(crate) mod floor_notes;

@@ -1,31 +1,32 @@
-//! Creating new names, each in the one cell whose tag it bears. No other cell is asked.
+//! Creating new names, each in the one cell whose tag it bears, or in a mesh's only cell. No other cell is asked.
 
 use crate::asking::leader::Leader;
 use crate::asking::listing::VolumePages;
 use crate::cell::Cell;
 use crate::files::keys;
 use crate::policy::admission::check_has_common_revocations;
+use crate::policy::deciding;
 use crate::records::floor_records;
 use crate::volumes::inspect_each;
-use crate::{MeshDir, invalid};
+use crate::waiting::retry;
+use crate::{MeshDir, invalid, unavailable};
 use anyhow::{Context, Result};
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Mutex;
 use std::time::Duration;
-use tallyguard_daemon::logging::say;
 use tallyguard_protocol::admin::{AdminRequest, PAGE_ITEMS};
 use tallyguard_protocol::authority::Signer;
-use tallyguard_protocol::ids::{CellId, Hash, VolumeId};
+use tallyguard_protocol::ids::{Hash, VolumeId};
 use tallyguard_protocol::naming::{
-    CREATIONS_FROM_LEVEL, EntryStep, EntryTicket, TICKETS_FROM_LEVEL, VolumeCreation, VolumeEntry,
+    CREATIONS_FROM_LEVEL, EntryTicket, PLAIN_CREATIONS_FROM_LEVEL, Tag, VolumeCreation,
 };
-use tallyguard_protocol::order::{MovingVolume, OrderRefused, PER_ORDER};
-use tallyguard_protocol::record::VolumeState;
+use tallyguard_protocol::order::{Action, MovingVolume, OrderRefused, PER_ORDER};
+use tallyguard_protocol::record::{Record, VolumeState};
 use tallyguard_protocol::signed::Statement;
 use tallyguard_protocol::status::CellView;
 
-const RUN_AGAIN: &str = "the volumes may not exist yet; run this again, with the same names, and in \
-    this mesh directory or with the same --request";
+const RUN_AGAIN: &str =
+    "the volumes may not exist yet; run this again, with the same names and the same --request";
 
 /// A name that was said to be new has been used, or belongs to another command.
 #[derive(Debug, thiserror::Error)]
@@ -50,61 +51,62 @@ impl NotNew {
 #[derive(Clone, Copy)]
 pub struct NewName<'a> {
     pub name: &'a String,
-    pub ticket: EntryTicket,
-    /// It has a record already, so only a cell that refuses one with no ticket can show whose it is.
-    pub needs_proof: bool,
+    /// The register has it, and does not show it to be another request's.
+    pub is_registered: bool,
 }
 
 /// Has `cell` give each of `names` an empty record, which belongs to `program`. It fails if one is in
-/// use, or was created with another ticket. It can be repeated.
+/// use, or was created with another ticket. It can be repeated. The names are all tagged, or all plain.
 pub fn create(
     mesh: &MeshDir,
     signer: &Signer,
     cell: &Cell,
-    (names, program): (&[NewName], Option<&str>),
+    (names, program, ticket): (&[NewName], Option<&str>, EntryTicket),
     timeout: Duration,
 ) -> Result<()> {
     let what = "an entry of new volumes, which counts as a set-program order";
-    let mut by_ticket = BTreeMap::<_, Vec<String>>::new();
-    names.iter().for_each(|it| by_ticket.entry(it.ticket).or_default().push(it.name.clone()));
-    for names in by_ticket.values() {
-        keys::check_may_sign(signer, what, |limits| limits.allow_entry(names, program))?;
-    }
+    let spelled = Vec::from_iter(names.iter().map(|it| it.name.clone()));
+    keys::check_may_sign(signer, what, |limits| limits.allow_creation(&spelled, program))?;
     let (mut leader, lineage) = (Leader::of(cell.clone(), timeout)?, cell.rules()?.lineage());
-    let level = check_and_read_level(mesh, &mut leader)?;
-    let not_new =
-        |name: &String| NotNew { name: name.clone(), cell: cell.name.to_string() }.with_advice();
-    if let Some(unproved) = names.iter().find(|it| it.needs_proof && level < CREATIONS_FROM_LEVEL) {
-        return Err(not_new(unproved.name));
-    }
-    if level < TICKETS_FROM_LEVEL {
-        say(format_args!(
-            "warning: until every node of cell {} is upgraded, it cannot tell whether another mesh \
-             directory has created a name that has yet to boot",
-            cell.name
-        ));
-    }
-    for (&ticket, names) in &by_ticket {
-        for names in names.chunks(PER_ORDER) {
-            for (subject, request) in requests(signer, (leader.id(), level), names, program, ticket)
-            {
-                let receipt = leader.receipt(&request, subject, |_| true, timeout);
-                let receipt = receipt.context(RUN_AGAIN)?;
-                let Err(refusal) = &receipt.statement.unverified().outcome else { continue };
-                let is_used =
-                    |name: &&String| *refusal == OrderRefused::NotNew(VolumeId::new(lineage, name));
-                return Err(names.iter().find(is_used).map(not_new).unwrap_or_else(|| {
-                    anyhow::Error::from(refusal.clone())
-                        .context(format!("cannot enter volumes in cell {}", cell.name))
-                }));
-            }
+    let is_plain = spelled.iter().all(|name| Tag::ending(name).is_none());
+    let needed = if is_plain { PLAIN_CREATIONS_FROM_LEVEL } else { CREATIONS_FROM_LEVEL };
+    match check_and_read_level(mesh, &mut leader, needed)? {
+        level if level >= needed => {}
+        _ if is_plain => return enter_by_order(&mut leader, signer, names),
+        _ => {
+            return Err(invalid!(
+                "until every node of cell {} is upgraded, it cannot tell whether another mesh \
+                 directory has created a name, so nothing was signed",
+                cell.name
+            ));
         }
+    }
+    for names in spelled.chunks(PER_ORDER) {
+        let (program, nonce) = (program.map(String::from), Hash::random());
+        let creation =
+            VolumeCreation { cell: leader.id(), names: names.to_vec(), program, ticket, nonce };
+        let subject = creation.hash();
+        let request = AdminRequest::Create(Box::new(signer.sign(creation)));
+        let receipt = leader.receipt(&request, subject, |_| true, timeout).context(RUN_AGAIN)?;
+        let Err(refusal) = &receipt.statement.unverified().outcome else { continue };
+        let is_used =
+            |name: &&String| *refusal == OrderRefused::NotNew(VolumeId::new(lineage, name));
+        return Err(names.iter().find(is_used).map(|name| not_new(name, cell)).unwrap_or_else(
+            || {
+                anyhow::Error::from(refusal.clone())
+                    .context(format!("cannot enter volumes in cell {}", cell.name))
+            },
+        ));
     }
     Ok(())
 }
 
+fn not_new(name: &str, cell: &Cell) -> anyhow::Error {
+    NotNew { name: name.into(), cell: cell.name.to_string() }.with_advice()
+}
+
 /// Checks that the cell has the mesh's revocations. A member may lag, but a review costs a commit.
-fn check_and_read_level(mesh: &MeshDir, leader: &mut Leader) -> Result<u8> {
+fn check_and_read_level(mesh: &MeshDir, leader: &mut Leader, needed: u8) -> Result<u8> {
     let cell = leader.cell().clone();
     let has_revocations = !floor_records::for_every_cell(&mesh.path)?.revoked.is_empty();
     let check = |view: CellView| match has_revocations {
@@ -112,31 +114,42 @@ fn check_and_read_level(mesh: &MeshDir, leader: &mut Leader) -> Result<u8> {
         false => Ok(view.level),
     };
     match check(leader.naming_report(0).context(RUN_AGAIN)?.view) {
-        Ok(level @ CREATIONS_FROM_LEVEL..) => Ok(level),
+        Ok(level) if level >= needed => Ok(level),
         _ => check(leader.review().context(RUN_AGAIN)?.view),
     }
 }
 
-/// What a cell of that level must accept, in this order. Each comes with the subject of its receipt.
-fn requests(
-    signer: &Signer,
-    (cell, level): (CellId, u8),
-    names: &[String],
-    program: Option<&str>,
-    ticket: EntryTicket,
-) -> Vec<(Hash, AdminRequest)> {
-    let (names, program) = (names.to_vec(), program.map(String::from));
-    if level >= CREATIONS_FROM_LEVEL {
-        let creation = VolumeCreation { cell, names, program, ticket, nonce: Hash::random() };
-        return vec![(creation.hash(), AdminRequest::Create(Box::new(signer.sign(creation))))];
+/// For a lone cell that keeps no tickets yet. The order's number is read before the records are, so of
+/// two commands that both find none, only one has its order carried out.
+fn enter_by_order(leader: &mut Leader, signer: &Signer, names: &[NewName]) -> Result<()> {
+    let (cell, timeout) = (leader.cell().clone(), leader.timeout());
+    let born_in = cell.rules()?.lineage();
+    let volume = |it: &NewName| MovingVolume { born_in, name: it.name.clone() };
+    for names in names.chunks(PER_ORDER) {
+        let part =
+            |is| Vec::from_iter(names.iter().filter(|it| it.is_registered == is).map(volume));
+        let (own, unproved) = (part(true), part(false));
+        inspect_each(&cell, &own, timeout, |volume, seen| match seen.volume_state {
+            VolumeState::Unknown | VolumeState::Live(Record { counter: 0, .. }) => Ok(()),
+            _ => Err(not_new(&volume.name, &cell)),
+        })?;
+        let volumes = names.iter().map(volume).collect();
+        let entry = Action::Enter { volumes, to_leave: false, nonce: Hash::random() };
+        keys::check_may_order(signer, &entry).with_context(|| {
+            format!("until every node of cell {} is upgraded, --new needs an order", cell.name)
+        })?;
+        retry(timeout, || {
+            let view = leader.review()?.view;
+            let recorded = records(&cell, &unproved, timeout)?;
+            if let Some(used) = unproved.iter().find(|it| recorded.contains(&it.id())) {
+                return Err(not_new(&used.name, &cell));
+            }
+            deciding::order_numbered(leader, signer, (view.next_order, entry.clone()), &view)?
+                .then_some(())
+                .ok_or_else(|| unavailable!("other orders keep taking the next number"))
+        })?;
     }
-    let enter = |step| {
-        let (names, program) = (names.clone(), program.clone());
-        let entry = VolumeEntry { cell, names, program, nonce: ticket.nonce(step) };
-        (entry.hash(), AdminRequest::Enter(Box::new(signer.sign(entry))))
-    };
-    // The first picks one winner, and the second refuses a name that the first passed over.
-    [EntryStep::Take, EntryStep::Begin].map(enter).into()
+    Ok(())
 }
 
 /// Those of `volumes` that were born in `cell`, and have no record there.

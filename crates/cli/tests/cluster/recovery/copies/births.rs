@@ -39,13 +39,22 @@ fn records(operator: &mut Rehearsal) -> [u64; 2] {
 }
 
 /// Has a `--new` of `$logins` fail at its last local step, when the cells and its register have the names.
+/// If it drew a request id, `$retry` is then the flag that it printed.
 fn cut_off(operator: &mut Rehearsal, flags: &str) {
     let command = format!(
         r#"tallyguard manifest program --name kv --image "$(command -v tallyguard)" \
           --security-version 1 --new --volume $logins {flags} --out /proc/manifests -- enclave kv"#
     );
-    fails(operator, &command, 1, "cannot create");
+    fails(
+        operator,
+        &format!("{{ {command} 2> said; code=$?; cat said; (exit $code); }}"),
+        1,
+        "cannot create",
+    );
+    operator.shell(READ_RETRY);
 }
+
+const READ_RETRY: &str = "retry=$(grep -o -e '--request [0-9a-f]\\{32\\}' said || true)";
 
 #[track_caller]
 fn assert_does_not_boot(operator: &mut Rehearsal) {
@@ -491,7 +500,7 @@ fn a_name_that_was_used_after_a_command_was_cut_off_is_not_new_to_its_retry() {
     operator.shell("name_in second");
     cut_off(&mut operator, "");
     operator.shell(&format!("sign {LAPTOP} --cell second; {PUT}"));
-    fails(&mut operator, "sign --new", 2, "is not new");
+    fails(&mut operator, "sign --new $retry", 2, "is not new");
 }
 
 #[test]
@@ -511,7 +520,7 @@ fn a_retry_keeps_its_names_as_a_first_try_does() {
     let mut operator = with_two_cells();
     operator.shell("name_in second; name_users 2");
     cut_off(&mut operator, "--volumes names");
-    operator.shell("sign --new --volumes names");
+    operator.shell("sign --new --volumes names $retry");
     for list in ["", "--volumes names"] {
         fails(&mut operator, &format!("sign --new {list} {LAPTOP}"), 2, "is not new");
     }

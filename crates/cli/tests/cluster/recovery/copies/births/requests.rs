@@ -1,7 +1,7 @@
 //! `--new` exits 0 for one command and its retries, and signs nothing for any other.
 
 use super::super::second_cell::{LAPTOP, PUT, fails, set_up};
-use super::{CUT_OFF, cut_off, hold_entries, records, with_two_cells};
+use super::{CUT_OFF, READ_RETRY, cut_off, hold_entries, records, with_two_cells};
 use crate::runbooks::assert_says;
 use crate::support::rehearsal::Rehearsal;
 use crate::support::{TIMEOUT, eventually};
@@ -74,61 +74,36 @@ fn a_finished_name_is_new_only_to_its_request_among_several_cells() {
 }
 
 #[test]
-fn a_command_that_was_cut_off_is_finished_once_in_its_own_directory() {
+fn a_command_that_was_cut_off_is_finished_only_with_the_id_that_it_printed() {
     for set_up in [lone_cell, two_cells] {
         let operator = &mut set_up();
-        cut_off(operator, "--volume $(tallyguard volume name other | tee others)");
-        operator.shell("cp -r mesh copy; tallyguard config merge mesh --trust --yes --mesh old");
-        for flags in ["--request 1", "--mesh copy", LAPTOP] {
-            assert_is_refused(operator, flags);
-        }
-        operator.shell("tenant first");
-        assert_is_refused(operator, "");
-        // Signing it in the plain way finishes it too.
-        operator.shell("logins=$(cat others); sign");
-        assert_is_refused(operator, "");
-        assert_eq!(operator.shell("ls mesh/entering"), "");
-    }
-}
-
-#[test]
-fn a_restored_backup_does_not_let_a_finished_command_run_again() {
-    for set_up in [lone_cell, two_cells] {
-        let operator = &mut set_up();
+        operator.shell("cp -r mesh apart");
         cut_off(operator, "");
-        operator.shell("cp -a mesh backup; tenant first; cp -a backup/. mesh");
-        assert_is_refused(operator, "");
+        operator.shell("cp -r mesh copy; tallyguard config merge mesh --trust --yes --mesh old");
+        for _before_and_after_its_retry in 0..2 {
+            for flags in ["", "--request 1", "--mesh copy", "--mesh apart", LAPTOP] {
+                assert_is_refused(operator, flags);
+            }
+            operator.shell("tenant first $retry");
+        }
+        operator
+            .shell("tenant elsewhere $retry --mesh apart; cmp {first,elsewhere}/$logins.manifest");
     }
 }
 
 #[test]
-fn a_command_that_may_have_left_a_manifest_is_finished_only_in_that_place() {
+fn a_command_that_has_left_a_manifest_shares_its_name_with_no_other() {
     for set_up in [lone_cell, two_cells] {
         let operator = &mut set_up();
         // The last manifest cannot be written.
-        let both = "--volume $last";
         operator.shell("last=$(tallyguard volume name other); mkdir -p first/$last.manifest");
-        fails(operator, &format!("tenant first {both}"), 1, "cannot write");
-        operator.shell("test -f first/$logins.manifest");
+        operator.shell("tenant first --volume $last 2> said || test $? = 1");
+        operator.shell(&format!("{READ_RETRY}; test -f first/$logins.manifest"));
         assert_is_refused(operator, "");
-        operator.shell(&format!("rmdir first/$last.manifest; tenant $PWD/first/ {both}"));
-
-        // So is a command that signs the names in the plain way.
-        operator.shell("rename a; last=$(tallyguard volume name b)");
-        cut_off(operator, both);
-        operator.shell("mkdir -p manifests/$last.manifest");
-        fails(operator, &format!("sign {both}"), 1, "cannot write");
-        assert_is_refused(operator, "");
+        operator.shell("rmdir first/$last.manifest");
+        fails(operator, "tenant first --volume $last", 2, "is not new");
+        operator.shell("tenant first --volume $last $retry");
     }
-}
-
-/// A retry and a second tenant send the same words.
-#[test]
-fn limit_with_no_request_the_next_command_counts_as_the_retry_of_a_failed_one() {
-    let mut operator = two_cells();
-    cut_off(&mut operator, "");
-    assert_says(&operator.shell("tenant second"), &["signed 1 manifest"]);
-    assert_is_refused(&mut operator, "");
 }
 
 #[test]
@@ -147,7 +122,9 @@ fn a_volume_that_a_verifier_created_admits_no_new_program_beyond_ascii() {
 
 #[test]
 fn of_commands_that_race_for_a_name_one_gets_a_manifest() {
-    for (set_up, others) in [(lone_cell as fn() -> _, "mesh"), (two_cells, "old")] {
+    for (set_up, others) in
+        [(lone_cell as fn() -> _, "mesh"), (lone_cell, "old"), (two_cells, "old")]
+    {
         let mut operator = set_up();
         for race in 0..6 {
             let said = operator.shell(&format!(
@@ -164,15 +141,15 @@ fn of_commands_that_race_for_a_name_one_gets_a_manifest() {
 }
 
 #[test]
-fn a_command_that_still_runs_shares_its_ticket_with_no_other() {
+fn a_command_whose_creation_is_held_back_loses_its_name_to_a_later_one() {
     let mut operator = two_cells();
     let (held, release) = hold_entries(&mut operator);
     operator.shell(&format!("tenant first {LAPTOP} --timeout 600 & first=$!"));
     held.recv_timeout(TIMEOUT).unwrap();
-    fails(&mut operator, &format!("tenant refused {LAPTOP} --timeout 2"), 3, "is still creating");
+    operator.shell("tenant second");
     drop(release);
-    operator.shell("wait $first");
-    assert_is_refused(&mut operator, LAPTOP);
+    fails(&mut operator, "wait $first", 2, "");
+    assert!(!operator.path("first").exists(), "the loser has a manifest");
 }
 
 #[test]
@@ -185,7 +162,7 @@ fn a_killed_command_is_finished_elsewhere_only_with_its_request() {
         register.lock().unwrap();
         operator.shell(&format!(
             r#"tallyguard manifest program --name kv --image "$(command -v tallyguard)" {request} \
-              --security-version 1 --new --volume $logins --out killed -- enclave kv &"#,
+              --security-version 1 --new --volume $logins --out killed -- enclave kv 2> said &"#,
         ));
         let is_entered = |it: [u64; 2]| (it[0] + it[1] == before + entered).then_some(());
         eventually("it is entered", || is_entered(records(&mut operator)));
@@ -193,7 +170,8 @@ fn a_killed_command_is_finished_elsewhere_only_with_its_request() {
         register.unlock().unwrap();
         assert_is_refused(&mut operator, LAPTOP);
         assert_is_refused(&mut operator, "--request 8");
-        operator.shell(&format!("sign --new {request} {place}; {PUT}"));
+        assert_is_refused(&mut operator, "");
+        operator.shell(&format!("{READ_RETRY}; sign --new {request} $retry {place}; {PUT}"));
     }
 }
 
@@ -233,12 +211,32 @@ fn a_lone_cell_that_is_silent_lets_no_name_pass_for_new() {
     assert!(!operator.path("refused").exists());
 }
 
-/// A lone cell has no record before a first boot.
 #[test]
-fn limit_two_directories_of_a_lone_cell_both_create_a_name_until_it_boots() {
+fn a_lone_cell_keeps_a_name_from_every_other_directory_before_it_boots() {
     let mut operator = lone_cell();
-    operator.shell("cp -r mesh late; sign --new");
+    operator.shell("sign --new --request 1");
+    for flags in ["", "--request 2", "--verifier"] {
+        assert_is_refused(&mut operator, &format!("{LAPTOP} {flags}"));
+    }
+    operator.shell(&format!("tenant again {LAPTOP} --request 1; {PUT}"));
+}
+
+#[test]
+fn a_key_that_may_give_no_order_creates_its_own_plain_names() {
+    let mut operator = lone_cell();
+    operator.shell(
+        "tallyguard signer new team.key --serial 1 --volume-prefix log; roots_sign team.key.delegation",
+    );
+    operator.shell(&format!("sign --new --signing-key team.key; {PUT}"));
+    fails(&mut operator, "logins=other; sign --new --signing-key team.key", 2, "cannot sign");
+}
+
+/// Signing with no network leaves no record in the cell.
+#[test]
+fn limit_a_name_that_was_signed_without_new_passes_for_new_elsewhere_until_it_boots() {
+    let mut operator = lone_cell();
+    operator.shell("sign");
+    assert_is_refused(&mut operator, "");
     assert_says(&operator.shell(&format!("tenant second {LAPTOP}")), &["signed 1 manifest"]);
-    operator.shell(&format!("cmp {{manifests,second}}/$logins.manifest; {PUT}"));
-    assert_is_refused(&mut operator, "--mesh late");
+    operator.shell("cmp {manifests,second}/$logins.manifest");
 }
