@@ -93,7 +93,8 @@ exits 0 only on the cell's word for it. The notes, their locks and stamps, and t
 | | **Allow plain names without it** | Chosen. Its manifests would create those records anyway. They count against its share of entered records. |
 | A name is signed without `--new` | Tell the cell if it answers | It cannot close the hole, since signing with no network is promised. It stays a limit, which the model shows. |
 
-The model now has the lone cell, its upgrade and seven planted bugs. The simulator races five rivals for plain names too, and catches a restricted cell that takes one.
+The model now has the lone cell, its upgrade and eight planted bugs. It found a race in the first build: the level rises between one command's check and its order, and a rival's `Create`
+uses no number. So the command reads the level again after its order, and signs nothing if it has risen. The simulator races five rivals for plain names too, and catches a restricted cell that takes one.
 A lone cell's `--new` costs one commit in place of a listing and three syncs. A name that never boots now takes a record.
 
 **The tools of 0.4.** A new signing key's file has version 2, which no earlier release reads. Replacing the keys and raising the signer floor so shuts those tools out.

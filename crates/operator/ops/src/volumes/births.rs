@@ -149,6 +149,14 @@ fn enter_by_order(leader: &mut Leader, signer: &Signer, names: &[NewName]) -> Re
                 .ok_or_else(|| unavailable!("other orders keep taking the next number"))
         })?;
     }
+    // A creation uses no number, so one may have come between once the cell took those.
+    if leader.review()?.view.level >= PLAIN_CREATIONS_FROM_LEVEL {
+        return Err(invalid!(
+            "cell {} was upgraded while this command ran, so another may have created the same \
+             names, and nothing was signed; choose other names",
+            cell.name
+        ));
+    }
     Ok(())
 }
 

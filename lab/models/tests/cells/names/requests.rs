@@ -29,6 +29,7 @@ enum Bug {
     DrawnIdsAreShared,
     OlderLevelIsTakenForProof,
     NumberIsReadAfterTheRecord,
+    LevelIsReadOnce,
     CreationIgnoresTheTicket,
     CreationTakesAnUntakenName,
 }
@@ -50,6 +51,7 @@ enum Next {
     Create,
     ReadRecord { number: u8 },
     Order { number: u8 },
+    ReadLevel,
     Register,
     Sign,
 }
@@ -163,8 +165,12 @@ impl Creations {
                 if self.row == Row::Unknown {
                     self.row = Row::Unused(NO_REQUEST);
                 }
-                Next::Register
+                Next::ReadLevel
             }
+            Next::ReadLevel if self.is_upgraded && !self.has(LevelIsReadOnce) => {
+                return self.refuse(me);
+            }
+            Next::ReadLevel => Next::Register,
             Next::Register if !self.register_allows(run) => return self.refuse(me),
             Next::Register => {
                 self.registers[run.directory] = Some(run.ticket);
@@ -224,6 +230,7 @@ impl Model for Creations {
                 Next::Create => "sends its creation",
                 Next::ReadRecord { .. } => "reads the record",
                 Next::Order { .. } => "gives its order",
+                Next::ReadLevel => "reads the level",
                 Next::Register => "writes the register",
                 Next::Sign => "writes its manifest",
             };
@@ -264,6 +271,7 @@ fn each_rule_is_needed() {
     breaks(run(&[], &[DrawnIdsAreShared]), SHARED, "draws an id, in");
     breaks(run(UPGRADE, &[OlderLevelIsTakenForProof]), SHARED, "release 0.5 creates it");
     breaks(run(LONE_UPGRADE, &[NumberIsReadAfterTheRecord]), SHARED, "gives its order");
+    breaks(run(LONE_UPGRADE, &[LevelIsReadOnce]), SHARED, "the cell is upgraded");
     breaks(run(&[], &[CreationIgnoresTheTicket]), SHARED, "sends its creation");
     breaks(run(&[OldTools], &[CreationTakesAnUntakenName]), SHARED, "release 0.5 creates it");
 }
