@@ -151,12 +151,18 @@ fn serve<R: DeserializeOwned>(
     let ((made, answers), (release, released)) = (mpsc::channel(), mpsc::channel());
     let made = Arc::new(Mutex::new(made));
     report_ending(&volume, Arc::downgrade(&made));
+    let handle = volume.clone();
     let reader = std::thread::Builder::new().stack_size(STACK).spawn(move || {
         make_calls(|requests| program(&volume, requests), &made, &released).map(|()| volume)
     })?;
     let ended = write_answers(&answers, &release, output)?;
     match ended {
         None => Ok(close(reader.join().expect("the reader does not panic")?)),
+        // The instance may be healing, and then has the last sound copy.
+        Some(Code::Io) => {
+            _ = handle.close().wait();
+            Ok(ended)
+        }
         ended => Ok(ended),
     }
 }

@@ -277,8 +277,8 @@ impl Driver {
         let result = input(&mut state);
         // A body may have forked.
         check_process()?;
-        if let dropped @ Err(_) = self.check_no_dropped_write() {
-            state.instance.with_bare(|bare| bare.end_on(dropped));
+        if let Err(dropped) = self.check_no_dropped_write() {
+            state.instance.with_bare(|bare| bare.end_once_healed(dropped));
         }
         let mut effects = state.effects();
         self.epoch.store(state.instance.epoch(), Ordering::Release);

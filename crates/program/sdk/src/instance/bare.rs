@@ -40,6 +40,10 @@ pub(crate) struct BareInstance {
     may_renew: bool,
     /// Meanwhile the owner takes calls, but starts nothing on its storage and acks nothing.
     pub(super) renewal: Option<Box<Renewal>>,
+    /// Its files are damaged, so its memory may have the last sound copy of the state.
+    pub(super) has_the_last_copy: bool,
+    /// Calls fail with this, and the instance ends with it once it has healed.
+    pub(super) put_off_end: Option<Box<Error>>,
     pub(super) channel: MeshChannel,
     checks: OwnerChecks,
     purpose: Purpose,
@@ -63,6 +67,8 @@ impl BareInstance {
             phase: Phase::Booting(Box::new(Claimant::new(launch, timeout_ticks))),
             may_renew,
             renewal: None,
+            has_the_last_copy: false,
+            put_off_end: None,
             checks: OwnerChecks::default(),
             channel,
             purpose: launch.purpose,
@@ -206,6 +212,10 @@ impl BareInstance {
 
     /// Fails unless the instance owns the volume and takes calls.
     pub fn check_serving(&self) -> Result<(), Error> {
+        self.put_off_end.as_deref().cloned().map_or_else(|| self.check_open(), Err)
+    }
+
+    fn check_open(&self) -> Result<(), Error> {
         match &self.phase {
             Phase::Owning if self.ownership.course == Course::Serve => Ok(()),
             Phase::Owning => Err(Error::Closed),
@@ -226,7 +236,7 @@ impl BareInstance {
     }
 
     pub fn take_call(&mut self, kind: CallKind) -> Result<Ticket, Error> {
-        self.check_serving()?;
+        if kind == CallKind::Close { self.check_open() } else { self.check_serving() }?;
         match kind {
             CallKind::Read | CallKind::Write => self.demand_confirmation(),
             CallKind::OwnerCheck => {
@@ -259,7 +269,8 @@ impl BareInstance {
         let watermarks = &self.ownership.watermarks;
         let must_wait = ticket.kind == CallKind::Close && self.ownership.heals_before_closing;
         let late = self.ticks > ticket.deadline && !must_wait;
-        let failure = self.ended().cloned().or(late.then_some(Error::Unavailable(Stall::Timeout)));
+        let end = self.ended().or(self.put_off_end.as_deref().filter(|_| !must_wait));
+        let failure = end.cloned().or(late.then_some(Error::Unavailable(Stall::Timeout)));
         let alive = self.ended().is_none();
         let is_acked = self.read_marks().cover(ticket);
         if is_acked && ticket.kind == CallKind::Write && self.ownership.is_unowned(ticket.counter) {
@@ -330,6 +341,17 @@ impl BareInstance {
         }
     }
 
+    /// Fails every call from now on. The instance ends at once, unless that would wipe the last sound copy.
+    pub fn end_once_healed(&mut self, error: Error) {
+        if self.has_the_last_copy && self.ended().is_none() {
+            self.put_off_end.get_or_insert_with(|| error.into());
+            let acked = self.ownership.acked();
+            self.ownership.held_after.get_or_insert(acked);
+        } else {
+            self.end_on(Err(error));
+        }
+    }
+
     /// Ends the instance at once if `result` is an error.
     pub fn end_on(&mut self, result: Result<(), Error>) {
         let (Err(error), None) = (result, self.ended()) else { return };
@@ -338,7 +360,7 @@ impl BareInstance {
         if self.purpose != Purpose::Verify && (is_booting || error == Error::Fenced) {
             self.channel.raise_alarm(&error, &mut self.outputs);
         }
-        self.phase = Phase::Ended(error);
+        (self.phase, self.put_off_end) = (Phase::Ended(error), None);
         self.channel.wipe();
     }
 }

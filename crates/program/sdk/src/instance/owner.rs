@@ -13,6 +13,7 @@ use crate::disk::{DiskOp, DiskReply, DiskResult, Lane, is_shortage};
 use crate::format::chain::counter_of;
 use crate::format::entry::KeyChange;
 use crate::store::Store;
+use std::io::{self, ErrorKind};
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::Record;
 
@@ -91,7 +92,8 @@ impl ServingStore {
         }
         if let Some(healing) = &mut self.healing {
             let ownership = &mut bare.ownership;
-            ownership.heals_before_closing = ownership.course == Course::Close;
+            ownership.heals_before_closing =
+                ownership.course == Course::Close || bare.put_off_end.is_some();
             // Files that are about to be removed need no healing, and there may be no room for one.
             let is_answered = ownership.held_after.unwrap_or(ownership.acked()) >= ownership.taken;
             if ownership.course == Course::Destroy && is_answered {
@@ -103,7 +105,11 @@ impl ServingStore {
             if !healing.drive(&mut self.log, &mut self.store, bare) {
                 return false;
             }
-            (self.healing, bare.ownership.held_after) = (None, None);
+            if let Some(error) = bare.put_off_end.take() {
+                bare.end_on(Err(*error));
+                return true;
+            }
+            (self.healing, bare.ownership.held_after, bare.has_the_last_copy) = (None, None, false);
         }
         if let Some(counter) = self.log.skip_the_log(&bare.ownership, &mut self.store) {
             bare.ownership.taken = counter;
@@ -138,7 +144,8 @@ impl ServingStore {
         ownership.skip_to_the_epoch(is_at_the_head || Bug::RenewalAcksTheBacklog.is_planted());
         let cause = self.healing.as_ref().map_or(HealingCause::Renewal, |it| it.cause);
         self.healing = (!is_at_the_head).then(|| Healing::begin(cause, bare));
-        can_go_on
+        // Only stores delete the segments that the head does not list.
+        can_go_on || cause == HealingCause::Damage
     }
 
     pub fn disk_done(&mut self, lane: Lane, result: DiskResult, bare: &mut BareInstance) {
@@ -153,6 +160,7 @@ impl ServingStore {
             }
             return;
         }
+        let is_set_back = result.as_ref().is_err_and(|it| is_shortage(it) || outlasts(it, bare));
         if let Some(layers) = self.log.layers.as_mut().filter(|_| lane == Lane::Merge) {
             return layers.disk_done(result, &mut self.store, bare);
         }
@@ -161,13 +169,15 @@ impl ServingStore {
         let cause = if self.has_copies { HealingCause::Renewal } else { HealingCause::Damage };
         match &mut self.healing {
             None if is_damaged => self.healing = Some(Healing::begin(cause, bare)),
-            Some(healing) if is_damaged || result.as_ref().is_err_and(is_shortage) => {
+            Some(healing) if is_damaged || is_set_back => {
                 healing.cause = if is_damaged { cause } else { healing.cause };
                 healing.set_back(!is_damaged, bare);
             }
             Some(healing) if healing.is_confirming() && result.is_ok() => {}
             _ => return self.finish_task(lane, result, bare),
         }
+        bare.has_the_last_copy =
+            self.healing.as_ref().is_some_and(|healing| healing.cause == HealingCause::Damage);
         self.log.cancel(lane);
     }
 
@@ -191,4 +201,17 @@ impl ServingStore {
             Err(error) => bare.storage_failed(error),
         }
     }
+}
+
+/// Returns whether the work is to be tried again with new files, as after a shortage. It is so while memory has
+/// the last sound copy. Nothing more is acked.
+fn outlasts(error: &io::Error, bare: &mut BareInstance) -> bool {
+    // Then the directory has gone, or is another volume's.
+    let has_nowhere_to_heal =
+        matches!(error.kind(), ErrorKind::NotFound | ErrorKind::AlreadyExists);
+    let outlasts = bare.has_the_last_copy && !has_nowhere_to_heal;
+    if outlasts {
+        bare.end_once_healed(Error::disk(io::Error::new(error.kind(), error.to_string())));
+    }
+    outlasts
 }

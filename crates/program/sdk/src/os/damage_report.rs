@@ -2,7 +2,7 @@
 
 use super::host_log::{tell_host, tell_host_before_exit};
 use crate::disk::{is_full, is_shortage};
-use std::io;
+use std::io::{self, ErrorKind::NotFound};
 
 #[derive(Default)]
 pub(super) struct DamageReport {
@@ -44,7 +44,9 @@ impl DamageReport {
     }
 
     pub fn note_failure(&mut self, error: &io::Error) {
-        if self.is_healing && is_shortage(error) && !std::mem::replace(&mut self.lacks_room, true) {
+        let is_tried_again =
+            is_shortage(error) || self.has_told_of_damage && error.kind() != NotFound;
+        if self.is_healing && is_tried_again && !std::mem::replace(&mut self.lacks_room, true) {
             tell_host(match is_full(error) {
                 true => {
                     "warning: the volume has no room to heal. Keep this program running, and make \

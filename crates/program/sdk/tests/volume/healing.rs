@@ -1,13 +1,21 @@
 //! An owner writes damaged files afresh from its memory, whatever else happens meanwhile.
 
-use crate::rig::{CachedDisk, Content, Event, FailedSync, Life, Rig, content};
+use crate::rig::{CachedDisk, Content, Event, FailedSync, Life, OPTIONS, Rig, content};
 use rand::Rng;
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::record::WINDOW;
+use tallyguard_sdk::blocking::Volume;
 use tallyguard_sdk::instance::Purpose;
-use tallyguard_sdk::testbed::Files;
-use tallyguard_sdk::{Code, DiskOp, DiskReply, DiskResult, Error, FileName, Stall, StandbyState};
+use tallyguard_sdk::testbed::{Files, MemoryDisk, MemoryMesh};
+use tallyguard_sdk::{
+    Code, Completion, Disk, DiskOp, DiskReply, DiskResult, Error, FileName, Stall, StandbyState,
+};
 
 /// Answers the program's next disk operation that `is_wanted`, without carrying it out.
 fn answer(rig: &mut Rig, program: usize, is_wanted: fn(&DiskOp) -> bool, result: DiskResult) {
@@ -243,6 +251,73 @@ fn a_failed_sync_ends_an_owner_that_heals() {
     let head = rig.head();
     assert_eq!(rig.put(owner, "b", "2").unwrap_err().code(), Code::Io);
     assert_eq!(rig.head(), head);
+}
+
+#[test]
+fn a_disk_that_fails_during_a_healing_fails_the_calls_and_the_close_still_heals() {
+    for syncs in 0..2 {
+        let (mut rig, owner) = bereft();
+        find_damage(&mut rig, owner);
+        rig.failing_sync = Some((syncs, FailedSync::Data));
+        let write = rig.start_put(owner, "b", "2");
+        assert!(rig.wait(owner, write).is_err_and(|it| it.code() == Code::Io && it.in_doubt()));
+        assert_eq!(rig.instance(owner).read(|_| ()).unwrap_err().code(), Code::Io);
+        let close = rig.instance(owner).close().unwrap();
+        assert_eq!(rig.wait(owner, close).unwrap_err().code(), Code::Io);
+        assert!(rig.instance(owner).outcome(&write).unwrap().is_err());
+        assert_eq!(after_a_power_cut(&mut rig), Ok(content(&[("a", "1"), ("b", "2")])));
+    }
+}
+
+/// It finds damage in the first append after `fails` is set, and takes no file until that is cleared.
+#[derive(Clone, Default)]
+struct FailingDisk {
+    disk: MemoryDisk,
+    fails: Arc<AtomicBool>,
+    has_lost_its_files: Arc<AtomicBool>,
+}
+
+impl Disk for FailingDisk {
+    fn submit(&self, op: DiskOp, done: Completion) {
+        if !is_an_append(&op) || !self.fails.load(SeqCst) {
+            return self.disk.submit(op, done);
+        }
+        self.disk.files().0.clear();
+        let result = match self.has_lost_its_files.swap(true, SeqCst) {
+            false => Ok(DiskReply::Damaged),
+            true => Err(ErrorKind::StorageFull.into()),
+        };
+        std::thread::spawn(move || done.finish(result));
+    }
+
+    fn read_block(&self, _: FileName, _: u32, _: u32, _: Hash) -> std::io::Result<Vec<u8>> {
+        unreachable!("the volume has no segments")
+    }
+}
+
+#[test]
+fn an_ignored_write_fails_the_calls_and_the_close_still_heals() {
+    let (mesh, disk) = (MemoryMesh::new(0), FailingDisk::default());
+    let volume = Volume::open(mesh.launch("v"), disk.clone(), mesh.link(), OPTIONS).unwrap();
+    volume.put("acked", "kept").unwrap();
+    disk.fails.store(true, SeqCst);
+    // The first few are taken. One is then refused, since the healing has found no room.
+    let mut taken = Vec::new();
+    loop {
+        let mut put = Box::pin(volume.pipelined().put("later", ""));
+        match put.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(refusal) => break assert!(refusal.is_err_and(|it| !it.in_doubt())),
+            Poll::Pending => taken.push(put),
+        }
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    drop(volume.pipelined().put("ignored", ""));
+    assert_eq!(volume.get("acked"), Err(Error::DroppedWrite));
+    let close = volume.pipelined().clone().close();
+    disk.fails.store(false, SeqCst);
+    assert_eq!(close.wait().unwrap_err().code(), Code::BadRequest);
+    assert!(taken.into_iter().all(|put| pollster::block_on(put).is_err()));
+    assert_eq!(mesh.open("v", &disk.disk).unwrap().get("acked").unwrap().unwrap(), b"kept");
 }
 
 #[test]

@@ -41,6 +41,8 @@ impl CachedDisk {
         match op {
             DiskOp::Append { file, offset, .. } => {
                 self.write_afresh()?;
+                // A new file has lost nothing, though one of its name may have.
+                self.lost_from.retain(|lost, _| lost != file || *offset > 0);
                 self.sync(&[*file], *offset == 0);
             }
             DiskOp::Repair => self.write_afresh()?,
