@@ -313,9 +313,20 @@ groups:
         annotations:
           summary: "{{ $value }} volumes of the store {{ $labels.instance }} lack a copy in some zone."
           description: >-
-            This store lacks their latest state, or reaches no store of some other zone. One more failure stops
-            their writes. `tallyguard volume copies --fewer-than 3` names the volumes and the stores.
+            This store lacks their latest state, could not take their next write, or reaches no store of some other
+            zone. One more failure stops their writes. `tallyguard volume copies --fewer-than 3` names the volumes and
+            the stores.
           runbook: docs/operate/copies.md#count-the-copies
+      - alert: TallyguardStoreUnfit
+        expr: tallyguard_store_unfit == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The store {{ $labels.instance }} could take no write: {{ $labels.reason }}."
+          description: >-
+            It counts as no copy, and could not stand in for one. Repair its disk, or its way to the mesh. If the mesh
+            refuses it, its log says why: upgrade it, or drain its host if that is revoked.
+          runbook: docs/operate/monitoring.md#stores
       - alert: TallyguardStoreFrozen
         expr: tallyguard_store_volumes{state="frozen"} > 0
         for: 1m

@@ -121,7 +121,8 @@ pub enum Shortfall {
     Frozen,
     /// It is a spare that does not stand in, or that was asked about an empty volume.
     Spare,
-    /// The mesh says that the volume is destroyed, or the store's disk fails.
+    /// The volume is destroyed, or the store cannot read its files. To a tool or a peer it also says that the store
+    /// could not give the next receipt, for a fault of its disk or since it cannot read the head.
     Unusable,
 }
 
@@ -187,7 +188,7 @@ impl fmt::Display for Shortfall {
             Self::Passed => "the volume has been written to since",
             Self::Frozen => "its files prove that the mesh has lost writes",
             Self::Spare => "it is a spare",
-            Self::Unusable => "the volume is destroyed, or the store's disk fails",
+            Self::Unusable => "its disk fails or is full, it may not use the volume's files, or the cell does not serve it",
         })
     }
 }

@@ -1,5 +1,7 @@
 //! What a store tells its operator.
 
+use crate::Unfitness;
+
 /// Totals since the store started.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct StoreTotals {
@@ -22,8 +24,12 @@ pub struct StoreTotals {
 /// The store's volumes at one moment.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct StoreCensus {
+    /// Why the store could not give the next receipt.
+    pub fault: Option<Unfitness>,
     /// Copies that are whole, or only moments behind.
     pub whole: u64,
+    /// Copies that would be whole, if the store could give their next receipts.
+    pub unfit: u64,
     /// Copies that are being loaded, checked or fetched.
     pub mending: u64,
     /// Copies that no peer can mend, or whose disk fails.

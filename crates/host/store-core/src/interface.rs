@@ -34,7 +34,7 @@ pub struct StorePeriods {
     pub look: Duration,
     /// The longest between hashings of a file. A small volume's are hashed at each look.
     pub rehash: Duration,
-    /// The longest between readings of a head, while no owner beats.
+    /// The longest between readings of a head.
     pub head: Duration,
     /// How long a home is silent before a spare stands in.
     pub stand_in: Duration,
@@ -112,13 +112,20 @@ pub struct ShelfJob {
 
 /// Tells the core what a job was for.
 #[derive(Debug, Clone, Copy)]
-pub struct JobTicket(pub(crate) Option<(VolumeId, DiskTask)>);
+pub struct JobTicket(pub(crate) JobPurpose);
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum JobPurpose {
+    Labels,
+    Probe,
+    Volume(VolumeId, DiskTask),
+}
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum DiskTask {
     Open,
     Label,
-    NoteSound,
+    Note,
     Look,
     Append(FileName),
     Name(FileName),

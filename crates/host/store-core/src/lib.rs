@@ -10,6 +10,7 @@
 #![warn(missing_docs, clippy::missing_errors_doc)]
 
 mod counts;
+mod fitness;
 mod interface;
 mod manifests;
 mod memory_shelf;
@@ -24,10 +25,11 @@ mod turns;
 mod wake;
 
 pub use counts::{StoreCensus, StoreTotals};
+pub use fitness::Unfitness;
 pub use interface::{
     CoreSettings, JobTicket, LinkNumber, ShelfJob, StoreInput, StoreOutput, StorePeriods,
 };
 pub use manifests::{MAX_LABEL, manifests_in};
 pub use memory_shelf::MemoryShelf;
-pub use shelf::{FileSlot, Shelf, ShelfOp, ShelfReply, ShelvedFile, VolumeOp};
+pub use shelf::{FileSlot, FileStanding, Shelf, ShelfOp, ShelfReply, ShelvedFile, VolumeOp};
 pub use store::StoreCore;

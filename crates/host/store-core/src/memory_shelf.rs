@@ -1,8 +1,8 @@
 //! A shelf in memory, for tests, the simulator and the benchmark.
 
-use crate::{FileSlot, Shelf, ShelfOp, ShelfReply, ShelvedFile, VolumeOp};
+use crate::{FileSlot, FileStanding, Shelf, ShelfOp, ShelfReply, ShelvedFile, VolumeOp};
 use bytes::Bytes;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::sync::{Mutex, MutexGuard};
 use tallyguard_layout::{FileName, Needs, Unverified};
@@ -23,6 +23,8 @@ struct ShelfContents {
 struct MemoryDirectory {
     label: Bytes,
     files: BTreeMap<FileSlot, Vec<u8>>,
+    /// The files that were named or noted as sound.
+    hashed: BTreeSet<FileName>,
 }
 
 impl MemoryShelf {
@@ -135,8 +137,11 @@ impl MemoryShelf {
 impl Shelf for MemoryShelf {
     fn run(&self, op: &ShelfOp) -> io::Result<ShelfReply> {
         let ShelfContents { volumes, is_full, changes } = &mut *self.contents();
-        let ShelfOp::On(volume, op) = op else {
-            return Ok(ShelfReply::Labels(volumes.values().map(|it| it.label.clone()).collect()));
+        let labels = || volumes.values().map(|it| it.label.clone()).collect();
+        let (volume, op) = match op {
+            ShelfOp::Labels => return Ok(ShelfReply::Labels(labels())),
+            ShelfOp::Probe => return Ok(ShelfReply::Room(if *is_full { 0 } else { u64::MAX })),
+            ShelfOp::On(volume, op) => (volume, op),
         };
         *changes += u64::from(!matches!(op, VolumeOp::Look | VolumeOp::Read { .. }));
         match op {
@@ -156,21 +161,31 @@ impl MemoryDirectory {
     fn named(&self) -> impl Iterator<Item = ShelvedFile> {
         self.files.iter().filter_map(|(slot, bytes)| match *slot {
             FileSlot::Named(file) => {
-                Some(ShelvedFile { file, length: bytes.len() as u64, is_touched: false })
+                let standing = FileStanding::Untouched;
+                Some(ShelvedFile { file, length: bytes.len() as u64, standing })
             }
             _ => None,
         })
     }
 
+    fn open(&mut self, label: &Bytes) -> Vec<ShelvedFile> {
+        self.label = label.clone();
+        self.files.retain(|slot, _| matches!(slot, FileSlot::Named(_)));
+        self.hashed.retain(|file| self.files.contains_key(&FileSlot::Named(*file)));
+        let judge = |it: ShelvedFile| match it.file.is_segment() && !self.hashed.contains(&it.file)
+        {
+            true => ShelvedFile { standing: FileStanding::Foreign, ..it },
+            false => it,
+        };
+        self.named().map(judge).collect()
+    }
+
     fn run(&mut self, op: &VolumeOp) -> io::Result<ShelfReply> {
+        let listed = |files| ShelfReply::Files { files, is_writable: true };
         match op {
-            VolumeOp::Open(label) => {
-                self.label = label.clone();
-                self.files.retain(|slot, _| matches!(slot, FileSlot::Named(_)));
-                return Ok(ShelfReply::Files(self.named().collect()));
-            }
+            VolumeOp::Open(label) => return Ok(listed(self.open(label))),
             VolumeOp::Label(label) => self.label = label.clone(),
-            VolumeOp::Look => return Ok(ShelfReply::Files(self.named().collect())),
+            VolumeOp::Look => return Ok(listed(self.named().collect())),
             &VolumeOp::Read { file, offset, length, .. } => {
                 let bytes = self.files.get(&FileSlot::Named(file)).ok_or(ErrorKind::NotFound)?;
                 let rest = bytes.get(offset as usize..).unwrap_or_default();
@@ -182,13 +197,15 @@ impl MemoryDirectory {
             VolumeOp::Name(draft, file) => {
                 let bytes = self.files.remove(draft).ok_or(ErrorKind::NotFound)?;
                 self.files.insert(FileSlot::Named(*file), bytes);
+                self.hashed.insert(*file);
             }
             VolumeOp::Splice(log, offset) => {
                 let bytes = self.files.remove(&FileSlot::Fetched).ok_or(ErrorKind::NotFound)?;
                 self.write(FileSlot::Named(*log), *offset, &[bytes.into()])?;
             }
             VolumeOp::Remove(slots) => self.files.retain(|slot, _| !slots.contains(slot)),
-            VolumeOp::NoteSound(_) => {}
+            VolumeOp::NoteSound(file) => _ = self.hashed.insert(*file),
+            VolumeOp::NoteDamaged(file) => _ = self.hashed.remove(file),
             VolumeOp::Erase => unreachable!("the shelf erases a directory"),
         }
         Ok(ShelfReply::Done)

@@ -1,7 +1,7 @@
 //! The store's disk, or *shelf*: for each volume, a flat directory of its files and a *label*, which holds
 //! its signed manifests.
 //!
-//! No receipt rests on what a shelf says, except that a segment with a name is still the one that was hashed.
+//! No receipt rests on what a shelf says, except that a segment is still the one that this store has hashed.
 
 use bytes::Bytes;
 use std::io;
@@ -22,6 +22,8 @@ pub trait Shelf {
 pub enum ShelfOp {
     /// Answered with the label of every volume.
     Labels,
+    /// Writes and syncs a few bytes, and leaves no trace. Answered with `Room`.
+    Probe,
     /// Acts on one volume's directory.
     On(VolumeId, VolumeOp),
 }
@@ -59,8 +61,10 @@ pub enum VolumeOp {
     },
     /// Gives a draft a file's name, in place of any such file, and syncs the directory.
     Name(FileSlot, FileName),
-    /// Notes that a segment has matched its hash since the last `Open` or `Look`. It needs no sync.
+    /// Notes that a segment has matched its hash since the last `Open` or `Look`.
     NoteSound(FileName),
+    /// Takes that back, since it has failed its hash.
+    NoteDamaged(FileName),
     /// Copies the whole fetched draft into a log at this offset as `Write` would, and removes the draft.
     Splice(FileName, u64),
     /// Removes those of the files that exist. It needs no sync.
@@ -85,8 +89,15 @@ pub enum FileSlot {
 pub enum ShelfReply {
     /// In any order.
     Labels(Vec<Bytes>),
-    /// The files that have names, in any order.
-    Files(Vec<ShelvedFile>),
+    /// A volume's directory.
+    Files {
+        /// Those that have names, in any order.
+        files: Vec<ShelvedFile>,
+        /// The store may make more.
+        is_writable: bool,
+    },
+    /// How many more bytes the disk takes.
+    Room(u64),
     /// What was read.
     Bytes(Bytes),
     /// The operation has no result.
@@ -100,25 +111,39 @@ pub struct ShelvedFile {
     pub file: FileName,
     /// In bytes.
     pub length: u64,
-    /// Something other than the shelf has changed it since the last look, as far as the shelf can tell. For
-    /// `Open`, that is since a segment was named or noted as sound.
-    pub is_touched: bool,
+    /// Since the last look. For `Open`, since a segment was named or noted as sound.
+    pub standing: FileStanding,
+}
+
+/// What something other than the shelf has done to a file, as far as the shelf can tell.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum FileStanding {
+    /// Nothing.
+    #[default]
+    Untouched,
+    /// It has got another link, owner or mode, which should leave its bytes alone.
+    Touched,
+    /// It was written, copied or put here, so this store has not hashed its bytes.
+    Foreign,
+    /// The store may not read it. It keeps its name until the shelf is given other bytes for that.
+    Unreadable,
 }
 
 impl ShelfOp {
     /// How many syncs it takes, for whoever models a disk.
     pub fn syncs(&self) -> u32 {
-        let Self::On(_, op) = self else { return 0 };
+        let Self::On(_, op) = self else { return u32::from(*self == Self::Probe) };
         match op {
             VolumeOp::Open(_) | VolumeOp::Label(_) => 3,
             VolumeOp::Write { slot: FileSlot::Named(_), offset: 0, .. } => 2,
             VolumeOp::Splice(_, 0) => 2,
-            VolumeOp::Write { .. } | VolumeOp::Name(..) | VolumeOp::Splice(..) => 1,
-            VolumeOp::Look
-            | VolumeOp::Read { .. }
-            | VolumeOp::Remove(_)
-            | VolumeOp::Erase
-            | VolumeOp::NoteSound(_) => 0,
+            VolumeOp::Name(_, file) if file.is_segment() => 2,
+            VolumeOp::Write { .. }
+            | VolumeOp::Name(..)
+            | VolumeOp::Splice(..)
+            | VolumeOp::NoteSound(_)
+            | VolumeOp::NoteDamaged(_) => 1,
+            VolumeOp::Look | VolumeOp::Read { .. } | VolumeOp::Remove(_) | VolumeOp::Erase => 0,
         }
     }
 }

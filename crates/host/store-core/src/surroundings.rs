@@ -1,8 +1,10 @@
 //! What all of a store's volumes share.
 
+use crate::fitness::Fitness;
+use crate::interface::JobPurpose;
 use crate::peers::PeerStores;
 use crate::turns::ChoreTurns;
-use crate::{CoreSettings, LinkNumber, StoreOutput, StoreTotals};
+use crate::{CoreSettings, JobTicket, LinkNumber, ShelfJob, ShelfOp, StoreOutput, StoreTotals};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tallyguard_copies::{FromStore, LinkRefusal, MAX_READ_BYTES, MAX_READS, ToStore};
@@ -16,6 +18,7 @@ pub(crate) struct Surroundings {
     pub outputs: VecDeque<StoreOutput>,
     pub peers: PeerStores,
     pub turns: ChoreTurns,
+    pub fitness: Fitness,
     pub totals: StoreTotals,
     /// The sum of the quotas of the volumes that the store keeps.
     pub reserved: u64,
@@ -54,6 +57,7 @@ impl Surroundings {
             outputs: VecDeque::new(),
             peers: PeerStores::default(),
             turns: ChoreTurns::default(),
+            fitness: Fitness::default(),
             totals: StoreTotals::default(),
             reserved: 0,
             volumes: 0,
@@ -73,6 +77,10 @@ impl Surroundings {
     pub fn number(&mut self) -> u64 {
         self.last_number += 1;
         self.last_number
+    }
+
+    pub fn use_disk(&mut self, purpose: JobPurpose, op: ShelfOp) {
+        self.outputs.push_back(StoreOutput::Disk(ShelfJob { ticket: JobTicket(purpose), op }));
     }
 
     pub fn send(&mut self, link: LinkNumber, message: FromStore) {

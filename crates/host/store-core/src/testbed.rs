@@ -3,7 +3,7 @@
 //! The fleet carries the stores' own links and runs their disks and timers. Its user carries the callers'
 //! messages and answers for the mesh. The same seed and calls give the same run.
 
-use crate::interface::DiskTask;
+use crate::interface::{DiskTask, JobPurpose};
 use crate::{
     CoreSettings, LinkNumber, MemoryShelf, Shelf, ShelfJob, StoreCore, StoreInput, StoreOutput,
 };
@@ -85,9 +85,10 @@ impl FleetEvent {
     fn is_a_chore(&self) -> bool {
         match self {
             Self::Tick => false,
-            Self::Job(job) => {
-                !matches!(job.ticket.0, Some((_, DiskTask::Append(_) | DiskTask::Name(_))))
-            }
+            Self::Job(job) => !matches!(
+                job.ticket.0,
+                JobPurpose::Volume(_, DiskTask::Append(_) | DiskTask::Name(_))
+            ),
             Self::Input(_) | Self::OnDialled(..) => true,
         }
     }

@@ -4,7 +4,7 @@
 //! the file has been deleted or put back, where one to an open file would succeed.
 
 use bytes::Bytes;
-use rustix::fs::{Advice, AtFlags, Mode, OFlags};
+use rustix::fs::{Access, Advice, AtFlags, Mode, OFlags};
 use rustix::io::Errno;
 use std::collections::{BTreeMap, HashMap};
 use std::fs::{File, Metadata};
@@ -12,19 +12,21 @@ use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::num::NonZeroU64;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, UNIX_EPOCH};
 use tallyguard_enclave::Dir;
 use tallyguard_layout::FileName;
 use tallyguard_protocol::ids::VolumeId;
 use tallyguard_protocol::wire::Format;
 use tallyguard_store_core::{
-    FileSlot, MAX_LABEL, Shelf, ShelfOp, ShelfReply, ShelvedFile, VolumeOp,
+    FileSlot, FileStanding, MAX_LABEL, Shelf, ShelfOp, ShelfReply, ShelvedFile, VolumeOp,
 };
 
 const LABEL: &str = "manifests";
-/// Each segment's stamp when it last matched its hash. To lose it costs only their hashing.
+/// Each segment's stamp when it last matched its hash. If it is lost, receipts wait for their hashing.
 const CHECKED: &str = "checked";
 const CHECKED_FORMAT: Format = Format::new("list of checked segments", 1);
 const MAX_CHECKED: usize = 8 << 20;
+const PROBE: &str = ".probe";
 const DRAFT_SUFFIX: &str = ".draft";
 const STRAY_SUFFIX: &str = ".stray";
 /// What is copied between two syncs, so that no other volume's sync waits behind much.
@@ -54,13 +56,14 @@ struct VolumeShelf {
 struct ChangeMark {
     /// None while the shelf is changing it.
     stamp: Option<InodeStamp>,
-    is_touched: bool,
+    standing: FileStanding,
 }
 
 impl ChangeMark {
     fn compare(&mut self, found: &Metadata) {
         if let Some(stamp) = &mut self.stamp {
-            self.is_touched |= std::mem::replace(stamp, stamp_of(found)) != stamp_of(found);
+            let before = std::mem::replace(stamp, stamp_of(found));
+            self.standing = self.standing.max(standing_since(before, found));
         }
     }
 }
@@ -70,6 +73,23 @@ type InodeStamp = (u64, i64, i64);
 
 fn stamp_of(found: &Metadata) -> InodeStamp {
     (found.ino(), found.ctime(), found.ctime_nsec())
+}
+
+/// A new link, owner or mode moves only the change time. A copy can have the old inode's number and the old time of
+/// writing, but not the old time of birth, if the file system keeps one.
+fn standing_since(stamp: InodeStamp, found: &Metadata) -> FileStanding {
+    let (inode, seconds, nanoseconds) = stamp;
+    let changed_at = Duration::from_secs(seconds as u64) + Duration::from_nanos(nanoseconds as u64);
+    let mut times = [found.modified(), found.created()].into_iter().flatten();
+    if stamp == stamp_of(found) {
+        FileStanding::Untouched
+    } else if inode != found.ino()
+        || times.any(|it| it.duration_since(UNIX_EPOCH).is_ok_and(|it| it > changed_at))
+    {
+        FileStanding::Foreign
+    } else {
+        FileStanding::Touched
+    }
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -104,10 +124,13 @@ fn set_aside(dir: &Dir, name: &str) -> io::Result<()> {
     dir.rename(name, &free)
 }
 
-/// Whether something has this name that is no regular file, or that the store may not read.
-fn is_stray(dir: &Dir, name: &str) -> bool {
-    dir.open(name)
-        .is_err_and(|it| matches!(it.kind(), ErrorKind::InvalidData | ErrorKind::PermissionDenied))
+/// Whether something has this name that is no regular file.
+fn is_irregular(dir: &Dir, name: &str) -> bool {
+    dir.open(name).is_err_and(|it| it.kind() == ErrorKind::InvalidData)
+}
+
+fn is_unreadable(dir: &Dir, name: &str) -> bool {
+    dir.open(name).is_err_and(|it| it.kind() == ErrorKind::PermissionDenied)
 }
 
 impl DirShelf {
@@ -125,6 +148,23 @@ impl DirShelf {
     fn labels(&self) -> io::Result<Vec<Bytes>> {
         let names = self.root.list()?.into_iter().filter(|it| it.parse::<VolumeId>().is_ok());
         Ok(names.filter_map(|name| read_label(&self.subdirectory(&name).ok()?).ok()).collect())
+    }
+
+    /// The file has no name, so that nobody who copies or removes the directory meets it.
+    fn probe(&self) -> io::Result<u64> {
+        let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
+        let file = match rustix::fs::openat(&self.root, ".", flags, Mode::RUSR) {
+            // Some file systems, such as NFS, have no files without names.
+            Err(Errno::OPNOTSUPP) => {
+                self.root.remove_if_present(PROBE)?;
+                self.root.create(PROBE).and_then(|it| self.root.remove(PROBE).map(|()| it))?
+            }
+            opened => File::from(opened?),
+        };
+        file.write_all_at(&[1; 4096], 0)?;
+        file.sync_data()?;
+        let size = rustix::fs::fstatvfs(&self.root)?;
+        Ok(size.f_bavail.saturating_mul(size.f_frsize))
     }
 
     fn make(&self, volume: VolumeId) -> io::Result<Arc<VolumeShelf>> {
@@ -155,18 +195,23 @@ impl DirShelf {
 
 impl Shelf for DirShelf {
     fn run(&self, op: &ShelfOp) -> io::Result<ShelfReply> {
-        let ShelfOp::On(volume, op) = op else { return self.labels().map(ShelfReply::Labels) };
+        let (volume, op) = match op {
+            ShelfOp::Labels => return self.labels().map(ShelfReply::Labels),
+            ShelfOp::Probe => return self.probe().map(ShelfReply::Room),
+            ShelfOp::On(volume, op) => (volume, op),
+        };
         let opened = || lock(&self.volumes).get(volume).cloned().ok_or(ErrorKind::NotFound);
         match op {
-            VolumeOp::Open(label) => return self.make(*volume)?.open(label).map(ShelfReply::Files),
-            VolumeOp::Look => return opened()?.look().map(ShelfReply::Files),
+            VolumeOp::Open(label) => return self.make(*volume)?.open(label),
+            VolumeOp::Look => return opened()?.look(),
             &VolumeOp::Read { file, offset, length, is_cold } => {
                 return opened()?.read(file, offset, length, is_cold).map(ShelfReply::Bytes);
             }
             VolumeOp::Label(label) => opened()?.label(label)?,
             VolumeOp::Write { slot, offset, pieces } => opened()?.append(*slot, *offset, pieces)?,
             VolumeOp::Name(draft, file) => opened()?.name(*draft, *file)?,
-            VolumeOp::NoteSound(file) => opened()?.note_sound(*file)?,
+            VolumeOp::NoteSound(file) => opened()?.note_check(*file, true)?,
+            VolumeOp::NoteDamaged(file) => opened()?.note_check(*file, false)?,
             VolumeOp::Splice(log, offset) => opened()?.splice(*log, *offset)?,
             VolumeOp::Remove(slots) => opened()?.remove(slots)?,
             VolumeOp::Erase => self.erase(*volume)?,
@@ -176,15 +221,20 @@ impl Shelf for DirShelf {
 }
 
 impl VolumeShelf {
-    fn open(&self, label: &Bytes) -> io::Result<Vec<ShelvedFile>> {
+    fn open(&self, label: &Bytes) -> io::Result<ShelfReply> {
         let directory = self.dir.prepare_sync()?;
         let checked = read_whole(&self.dir, CHECKED, MAX_CHECKED).unwrap_or_default();
         *lock(&self.checked) = CHECKED_FORMAT.decode(&checked).unwrap_or_default();
         for name in self.dir.list()? {
-            let is_needed = FileName::parse(&name).is_some()
-                || name.ends_with(DRAFT_SUFFIX)
-                || [LABEL, CHECKED].contains(&&*name);
-            if is_needed && is_stray(&self.dir, &name) {
+            let is_data = FileName::parse(&name).is_some();
+            if !(is_data || name.ends_with(DRAFT_SUFFIX) || [LABEL, CHECKED].contains(&&*name)) {
+                continue;
+            }
+            let is_unreadable = is_unreadable(&self.dir, &name);
+            if is_data && is_unreadable {
+                // It may be the only copy, and need only another owner.
+                tracing::warn!(path = ?self.dir.path().join(&name), "the store may not read this file");
+            } else if is_unreadable || is_irregular(&self.dir, &name) {
                 set_aside(&self.dir, &name)?;
             } else if name.ends_with(DRAFT_SUFFIX) {
                 self.dir.remove_if_present(&name)?;
@@ -193,10 +243,14 @@ impl VolumeShelf {
             {
                 file.sync_data()?;
                 rustix::fs::fadvise(&file, 0, None, Advice::DontNeed)?;
-                let stamp = Some(stamp_of(&file.metadata()?));
-                let is_touched =
-                    parsed.is_segment() && lock(&self.checked).get(&parsed) != stamp.as_ref();
-                lock(&self.marks).insert(parsed, ChangeMark { stamp, is_touched });
+                let found = file.metadata()?;
+                let standing = match lock(&self.checked).get(&parsed) {
+                    _ if !parsed.is_segment() => FileStanding::Untouched,
+                    Some(&hashed) => standing_since(hashed, &found),
+                    None => FileStanding::Foreign,
+                };
+                let stamp = Some(stamp_of(&found));
+                lock(&self.marks).insert(parsed, ChangeMark { stamp, standing });
             }
         }
         match read_label(&self.dir) {
@@ -224,7 +278,7 @@ impl VolumeShelf {
         directory.sync()
     }
 
-    fn look(&self) -> io::Result<Vec<ShelvedFile>> {
+    fn look(&self) -> io::Result<ShelfReply> {
         self.dir.check_in_place()?;
         if *lock(&self.label) != read_label(&self.dir)? {
             return Err(io::Error::other(format!("{:?} has changed", self.dir.path().join(LABEL))));
@@ -234,15 +288,23 @@ impl VolumeShelf {
             let Some(file) = FileName::parse(&name) else { continue };
             // The lock keeps a write from beginning and ending between the look and the comparison.
             let mut marks = lock(&self.marks);
-            let Some(opened) = self.dir.open_if_regular(&name)? else { continue };
-            let found = opened.metadata()?;
-            let is_touched = marks.get_mut(&file).is_some_and(|mark| {
+            let found = match self.dir.open_if_regular(&name) {
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                    files.push(ShelvedFile { file, length: 0, standing: FileStanding::Unreadable });
+                    continue;
+                }
+                Ok(None) => continue,
+                Ok(Some(opened)) => opened.metadata()?,
+                Err(error) => return Err(error),
+            };
+            let standing = marks.get_mut(&file).map_or(FileStanding::Untouched, |mark| {
                 mark.compare(&found);
-                std::mem::take(&mut mark.is_touched)
+                std::mem::take(&mut mark.standing)
             });
-            files.push(ShelvedFile { file, length: found.len(), is_touched });
+            files.push(ShelvedFile { file, length: found.len(), standing });
         }
-        Ok(files)
+        let access = rustix::fs::accessat(&self.dir, ".", Access::WRITE_OK, AtFlags::empty());
+        Ok(ShelfReply::Files { files, is_writable: access.is_ok() })
     }
 
     fn read(&self, file: FileName, offset: u64, length: usize, is_cold: bool) -> io::Result<Bytes> {
@@ -286,6 +348,8 @@ impl VolumeShelf {
             (offset == 0 && log.is_some()).then(|| self.dir.prepare_sync()).transpose()?;
         if offset == 0 && log.is_none() {
             self.dir.remove_if_present(&name)?;
+        } else if offset == 0 {
+            self.free_if_unreadable(&name)?;
         }
         let file = match self.dir.open_to_rewrite(&name) {
             Err(error) if offset == 0 && error.kind() == ErrorKind::NotFound => {
@@ -303,7 +367,7 @@ impl VolumeShelf {
             let mark = marks.entry(log).or_default();
             mark.compare(&found);
             // The store could not vouch for what lies before these bytes.
-            if mark.is_touched {
+            if mark.standing != FileStanding::Untouched {
                 return Err(io::Error::other(format!(
                     "{:?} has changed",
                     self.dir.path().join(name)
@@ -317,6 +381,11 @@ impl VolumeShelf {
         directory.map_or(Ok(()), |it| it.sync())
     }
 
+    /// Call it only once true bytes are ready to take the name.
+    fn free_if_unreadable(&self, name: &str) -> io::Result<()> {
+        if is_unreadable(&self.dir, name) { set_aside(&self.dir, name) } else { Ok(()) }
+    }
+
     fn mark(&self, name: FileName, file: &File) -> io::Result<()> {
         let stamp = stamp_of(&file.metadata()?);
         lock(&self.marks).entry(name).or_default().stamp = Some(stamp);
@@ -326,21 +395,25 @@ impl VolumeShelf {
     fn name(&self, draft: FileSlot, file: FileName) -> io::Result<()> {
         let (directory, opened) = (self.dir.prepare_sync()?, self.dir.open(&name_of(draft))?);
         lock(&self.marks).remove(&file);
+        self.free_if_unreadable(&file.to_string())?;
         self.dir.rename(&name_of(draft), &file.to_string())?;
         self.mark(file, &opened)?;
         directory.sync()?;
-        _ = file.is_segment().then(|| self.note_sound(file));
+        _ = file.is_segment().then(|| self.note_check(file, true));
         Ok(())
     }
 
-    fn note_sound(&self, segment: FileName) -> io::Result<()> {
+    fn note_check(&self, segment: FileName, is_sound: bool) -> io::Result<()> {
         let (mut checked, marks) = (lock(&self.checked), lock(&self.marks));
         checked.extend(marks.get(&segment).and_then(|mark| Some((segment, mark.stamp?))));
-        checked.retain(|file, _| marks.contains_key(file));
+        checked.retain(|file, _| marks.contains_key(file) && (is_sound || *file != segment));
         drop(marks);
         let draft = format!("{CHECKED}{DRAFT_SUFFIX}");
         self.dir.remove_if_present(&draft)?;
-        self.dir.create(&draft)?.write_all_at(&CHECKED_FORMAT.encode(&*checked), 0)?;
+        let list = self.dir.create(&draft)?;
+        list.write_all_at(&CHECKED_FORMAT.encode(&*checked), 0)?;
+        // A power cut could otherwise leave an empty list, and every boot waiting for all segments to be hashed.
+        list.sync_data()?;
         self.dir.rename(&draft, CHECKED)
     }
 

@@ -11,8 +11,7 @@ use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use tallyguard_daemon::Monitored;
-use tallyguard_protocol::head_reader::StoreRefusal;
-use tallyguard_store_core::{StoreCensus, StoreTotals};
+use tallyguard_store_core::{StoreCensus, StoreTotals, Unfitness};
 
 /// The shell publishes twice a second, whatever the disk does.
 const STUCK_AFTER: Duration = Duration::from_secs(30);
@@ -31,7 +30,6 @@ struct PublishedFigures {
     census: StoreCensus,
     totals: StoreTotals,
     links: usize,
-    refusal: Option<StoreRefusal>,
 }
 
 #[derive(Debug)]
@@ -43,15 +41,9 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 impl Default for StoreMetrics {
     fn default() -> Self {
-        let (census, totals, links, refusal) = Default::default();
+        let (census, totals, links) = Default::default();
         Self {
-            published: Mutex::new(PublishedFigures {
-                at: Instant::now(),
-                census,
-                totals,
-                links,
-                refusal,
-            }),
+            published: Mutex::new(PublishedFigures { at: Instant::now(), census, totals, links }),
             running: Mutex::default(),
             syncs: Histogram::new(exponential_buckets(0.000_125, 2.0, 16)),
         }
@@ -76,6 +68,11 @@ impl StoreMetrics {
         let damaged = totals.damaged_files - published.totals.damaged_files;
         (published.at, published.totals, published.links) = (Instant::now(), totals, links);
         drop(published);
+        match census.fault.filter(|_| census.fault != before.fault) {
+            Some(Unfitness::Refused(why)) => tracing::error!(%why, "the mesh refuses this store"),
+            Some(why) => tracing::warn!(%why, "the store could give no receipt"),
+            None => {}
+        }
         if census.frozen > before.frozen {
             tracing::error!(
                 volumes = census.frozen,
@@ -90,15 +87,6 @@ impl StoreMetrics {
                 files = damaged,
                 "the store has found damaged files, and fetches them again"
             );
-        }
-    }
-
-    /// Notes the mesh's last answer.
-    pub fn note_refusal(&self, refusal: Option<StoreRefusal>) {
-        if std::mem::replace(&mut lock(&self.published).refusal, refusal) != refusal
-            && let Some(why) = refusal
-        {
-            tracing::error!(%why, "the mesh refuses this store");
         }
     }
 
@@ -125,8 +113,8 @@ impl Monitored for StoreMetrics {
     }
 
     fn ready(&self) -> Result<(), String> {
-        let PublishedFigures { census, refusal, .. } = *lock(&self.published);
-        match (refusal, census.mending + census.lacking + census.frozen) {
+        let census = lock(&self.published).census;
+        match (census.fault, census.unfit + census.mending + census.lacking + census.frozen) {
             (Some(why), _) => Err(why.to_string()),
             (None, 0) => Ok(()),
             (None, count) => Err(format!("the store lacks a whole copy of {count} of its volumes")),
@@ -139,10 +127,27 @@ impl Collector for StoreCollector {
         let PublishedFigures { census, totals, links, .. } = *lock(&self.0.published);
         let help = "Volumes that the store knows, by the state of its copy";
         let mut volumes = encoder.encode_descriptor("volumes", help, None, MetricType::Gauge)?;
-        let StoreCensus { whole, mending, lacking, frozen, spare, .. } = census;
-        let states = ["whole", "mending", "lacking", "frozen", "spare"];
-        for (state, count) in states.into_iter().zip([whole, mending, lacking, frozen, spare]) {
+        for (state, count) in [
+            ("whole", census.whole),
+            ("unfit", census.unfit),
+            ("mending", census.mending),
+            ("lacking", census.lacking),
+            ("frozen", census.frozen),
+            ("spare", census.spare),
+        ] {
             ConstGauge::new(count).encode(volumes.encode_family(&[("state", state)])?)?;
+        }
+        let help = "1 for the reason why the store could not give the next receipt";
+        let mut unfit = encoder.encode_descriptor("unfit", help, None, MetricType::Gauge)?;
+        for (reason, applies) in [
+            ("disk_fails", census.fault == Some(Unfitness::DiskFails)),
+            ("disk_stalls", census.fault == Some(Unfitness::DiskStalls)),
+            ("disk_is_full", census.fault == Some(Unfitness::DiskIsFull)),
+            ("refused", matches!(census.fault, Some(Unfitness::Refused(_)))),
+            ("mesh_is_silent", census.fault == Some(Unfitness::MeshIsSilent)),
+        ] {
+            let labels = [("reason", reason)];
+            ConstGauge::new(u64::from(applies)).encode(unfit.encode_family(&labels)?)?;
         }
         let stall = lock(&self.0.running).iter().min().map_or(0.0, |it| it.elapsed().as_secs_f64());
         let help = "How long the oldest disk operation has been running";

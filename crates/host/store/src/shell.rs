@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tallyguard_copies::{FromStore, HeadPosition, StoreMessage, ToStore};
 use tallyguard_io::RateLimit;
-use tallyguard_protocol::head_reader::{HeadReader, ReadHead};
+use tallyguard_protocol::head_reader::HeadReader;
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::store_link::{LinkError, LinkPeer, StoreLink};
 use tallyguard_protocol::store_settings::{HostBriefing, StoreSettings};
@@ -255,10 +255,6 @@ impl StoreShell {
     fn read_heads(&mut self) {
         self.agent.receive(self.now);
         while let Some(reading) = self.agent.reader.next_reading() {
-            self.metrics.note_refusal(match reading.head {
-                ReadHead::Refused(why) => Some(why),
-                _ => None,
-            });
             self.history.note_reading(&reading, None);
             self.give(StoreInput::Head(reading));
         }

@@ -1,13 +1,13 @@
 //! A store's real directory, while something else changes it.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use tallyguard_enclave::Dir;
 use tallyguard_layout::{FileKind, FileName};
 use tallyguard_protocol::ids::VolumeId;
 use tallyguard_store::DirShelf;
-use tallyguard_store_core::{FileSlot, Shelf, ShelfOp, ShelfReply, VolumeOp};
+use tallyguard_store_core::{FileSlot, FileStanding, Shelf, ShelfOp, ShelfReply, VolumeOp};
 
 const VOLUME: VolumeId = VolumeId([7; 16]);
 const LOG: FileName = FileName { counter: 2, kind: FileKind::Log };
@@ -28,8 +28,18 @@ impl OpenShelf {
     }
 
     fn touched(&self, op: VolumeOp) -> Vec<FileName> {
-        let Ok(ShelfReply::Files(files)) = self.run(op) else { panic!("it lists no files") };
-        files.iter().filter(|it| it.is_touched).map(|it| it.file).collect()
+        let files = self.standings(op).into_iter();
+        files.filter(|it| it.1 != FileStanding::Untouched).map(|it| it.0).collect()
+    }
+
+    fn standings(&self, op: VolumeOp) -> Vec<(FileName, FileStanding)> {
+        let Ok(ShelfReply::Files { files, .. }) = self.run(op) else { panic!("it lists no files") };
+        files.iter().map(|it| (it.file, it.standing)).collect()
+    }
+
+    fn add_a_segment(&self) {
+        self.write(FileSlot::Arriving(SEGMENT), 0).unwrap();
+        self.run(VolumeOp::Name(FileSlot::Arriving(SEGMENT), SEGMENT)).unwrap();
     }
 
     fn write(&self, slot: FileSlot, offset: u64) -> std::io::Result<ShelfReply> {
@@ -41,12 +51,105 @@ fn path(root: &Path, file: FileName) -> PathBuf {
     root.join(VOLUME.to_string()).join(file.to_string())
 }
 
-/// The kernel's clock for files is coarse, so it writes until the change shows.
-fn overwrite(path: &Path) {
+/// The kernel's clock for files is coarse, so it repeats the change until that shows.
+fn until_it_shows(path: &Path, change: impl Fn()) {
     let time = || fs::metadata(path).map(|it| (it.ctime(), it.ctime_nsec())).unwrap();
-    let (before, bytes) = (time(), fs::read(path).unwrap());
+    let before = time();
     while time() == before {
-        fs::write(path, &bytes).unwrap();
+        change();
+    }
+}
+
+fn overwrite(path: &Path) {
+    until_it_shows(path, || fs::write(path, fs::read(path).unwrap()).unwrap());
+}
+
+fn set_mode(path: &Path, mode: u32) {
+    fs::set_permissions(path, fs::Permissions::from_mode(mode)).unwrap();
+}
+
+#[test]
+fn a_segment_that_was_copied_or_written_is_foreign_but_one_with_a_new_mode_is_only_touched() {
+    let put_back = |path: &Path| {
+        let (bytes, written_at) = (fs::read(path).unwrap(), fs::metadata(path).unwrap().modified());
+        // The copy gets another inode, and keeps its time of writing.
+        let _old = fs::File::open(path).unwrap();
+        fs::remove_file(path).and_then(|()| fs::write(path, bytes)).unwrap();
+        fs::File::open(path).unwrap().set_modified(written_at.unwrap()).unwrap();
+    };
+    let changes: [(fn(&Path), _); 3] = [
+        (overwrite, FileStanding::Foreign),
+        (put_back, FileStanding::Foreign),
+        (|path| until_it_shows(path, || set_mode(path, 0o600)), FileStanding::Touched),
+    ];
+    for (change, standing) in changes {
+        let root = tempfile::tempdir().unwrap();
+        let (shelf, _) = OpenShelf::at(root.path());
+        shelf.add_a_segment();
+        change(&path(root.path(), SEGMENT));
+        for op in [VolumeOp::Look, VolumeOp::Open("label".into())] {
+            assert_eq!(shelf.standings(op), [(SEGMENT, standing)]);
+        }
+    }
+}
+
+#[test]
+fn a_segment_that_was_never_hashed_or_has_failed_is_foreign() {
+    let root = tempfile::tempdir().unwrap();
+    let (shelf, _) = OpenShelf::at(root.path());
+    let reopened = || shelf.standings(VolumeOp::Open("label".into()));
+    fs::write(path(root.path(), SEGMENT), "seeded").unwrap();
+    assert_eq!(reopened(), [(SEGMENT, FileStanding::Foreign)]);
+    shelf.run(VolumeOp::NoteSound(SEGMENT)).unwrap();
+    assert_eq!(reopened(), [(SEGMENT, FileStanding::Untouched)]);
+    shelf.run(VolumeOp::NoteDamaged(SEGMENT)).unwrap();
+    assert_eq!(reopened(), [(SEGMENT, FileStanding::Foreign)]);
+}
+
+/// Root may read and write anything, so the test's thread gives that up.
+fn obey_modes() {
+    use rustix::thread::{CapabilitySet, CapabilitySets, set_capabilities};
+    let none = CapabilitySet::empty();
+    set_capabilities(None, CapabilitySets { effective: none, permitted: none, inheritable: none })
+        .unwrap();
+}
+
+#[test]
+fn an_unreadable_file_keeps_its_name_until_true_bytes_take_that() {
+    obey_modes();
+    let root = tempfile::tempdir().unwrap();
+    let (shelf, _) = OpenShelf::at(root.path());
+    let fill = || {
+        shelf.add_a_segment();
+        shelf.write(FileSlot::Named(LOG), 0).unwrap();
+    };
+    let unreadable_with = |mode| {
+        [SEGMENT, LOG].into_iter().for_each(|file| set_mode(&path(root.path(), file), mode));
+        let files = shelf.standings(VolumeOp::Open("label".into()));
+        assert_eq!(files.len(), 2);
+        files.iter().filter(|it| it.1 == FileStanding::Unreadable).count()
+    };
+    fill();
+    assert_eq!([0, 0o644, 0].map(unreadable_with), [2, 0, 2]);
+    fill();
+    assert_eq!(shelf.touched(VolumeOp::Look), []);
+    let names = Dir::at(root.path().join(VOLUME.to_string())).unwrap().list().unwrap();
+    assert_eq!(names.iter().filter(|it| it.ends_with(".stray")).count(), 2, "{names:?}");
+}
+
+#[test]
+fn a_probe_leaves_no_trace_and_a_directory_that_takes_no_file_is_noticed() {
+    obey_modes();
+    let root = tempfile::tempdir().unwrap();
+    let (shelf, _) = OpenShelf::at(root.path());
+    assert!(matches!(shelf.0.run(&ShelfOp::Probe), Ok(ShelfReply::Room(1..))));
+    assert_eq!(fs::read_dir(root.path()).unwrap().count(), 1);
+    for (mode, is_writable) in [(0o555, false), (0o755, true)] {
+        set_mode(root.path(), mode);
+        set_mode(&root.path().join(VOLUME.to_string()), mode);
+        assert_eq!(shelf.0.run(&ShelfOp::Probe).is_ok(), is_writable);
+        let files = Vec::new();
+        assert_eq!(shelf.run(VolumeOp::Look).unwrap(), ShelfReply::Files { files, is_writable });
     }
 }
 
@@ -54,8 +157,7 @@ fn overwrite(path: &Path) {
 fn a_restart_doubts_exactly_the_segments_that_have_changed_since_they_were_hashed() {
     let root = tempfile::tempdir().unwrap();
     let (shelf, _) = OpenShelf::at(root.path());
-    shelf.write(FileSlot::Arriving(SEGMENT), 0).unwrap();
-    shelf.run(VolumeOp::Name(FileSlot::Arriving(SEGMENT), SEGMENT)).unwrap();
+    shelf.add_a_segment();
     assert_eq!(OpenShelf::at(root.path()).1, []);
 
     overwrite(&path(root.path(), SEGMENT));

@@ -396,9 +396,12 @@ impl Replica {
             around.totals.damaged_files += 1;
             kept.unread = (listed.file.kind == FileKind::Log).then_some(ScanStart::Beginning);
             (self.may_have_chores, self.whole_at) = (true, None);
+            if listed.file.is_segment() {
+                self.submit(DiskTask::Note, VolumeOp::NoteDamaged(listed.file), around);
+            }
         } else if listed.file.is_segment() && kept.doubt.is_none() && doubt != Some(Doubt::Routine)
         {
-            self.submit(DiskTask::NoteSound, VolumeOp::NoteSound(listed.file), around);
+            self.submit(DiskTask::Note, VolumeOp::NoteSound(listed.file), around);
         }
     }
 }

@@ -1,7 +1,7 @@
 //! The files that a store has of one volume, and what it has proved of each.
 
 use super::log_index::LogIndex;
-use crate::ShelvedFile;
+use crate::{FileStanding, ShelvedFile};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tallyguard_layout::{FileKind, FileName, Inventory, Listed, Needs, Witness, counter_of};
@@ -31,7 +31,7 @@ pub(super) struct KeptFile {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum FileProof {
     None,
-    /// A segment that an earlier launch synced and hashed before it named it. Names are never reused.
+    /// A segment that an earlier launch of this store has synced and hashed. Names are never reused.
     Named,
     Matches(Listed),
     Fails(Listed),
@@ -78,10 +78,14 @@ impl KeptFile {
 
 impl Holdings {
     pub fn found(files: Vec<ShelvedFile>) -> Self {
-        let holding = |ShelvedFile { file, length, is_touched }| {
-            let proof = if file.is_segment() { FileProof::Named } else { FileProof::None };
+        let holding = |ShelvedFile { file, length, standing }| {
+            // One that is merely touched counts meanwhile, or a backup with hard links would stop every write.
+            let is_hashed = file.is_segment()
+                && (standing <= FileStanding::Touched || Bug::StoreBelievesNames.is_planted());
+            let proof = if is_hashed { FileProof::Named } else { FileProof::None };
+            let is_touched = is_hashed && standing == FileStanding::Touched;
             let unread = (file.kind == FileKind::Log).then_some(ScanStart::Beginning);
-            let doubt = (is_touched && file.is_segment()).then_some(Doubt::Suspected);
+            let doubt = is_touched.then_some(Doubt::Suspected);
             (file, KeptFile { unread, doubt, ..KeptFile::new(length, proof) })
         };
         Self { files: files.into_iter().map(holding).collect(), whole: None }

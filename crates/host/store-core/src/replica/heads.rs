@@ -22,6 +22,8 @@ pub(super) struct HeadWatch {
     /// The last reading was behind what the store held before it asked.
     pub is_frozen: bool,
     pub is_destroyed: bool,
+    /// The last answer was a refusal.
+    pub is_refused: bool,
     /// The last reading was checked against the files that the store has now.
     pub is_checked: bool,
     open: Option<HeadQuestion>,
@@ -32,6 +34,9 @@ pub(super) struct HeadWatch {
     /// When the last reading or beat came, and how long after that the store reads again.
     heard_at: Duration,
     pause: Duration,
+    /// When the last reading came, and whether the store has since had cause to doubt it.
+    read_at: Duration,
+    is_doubted: bool,
 }
 
 /// The mesh has held all of this together.
@@ -60,6 +65,13 @@ impl HeadWatch {
         FreshReading(self.asked + 1)
     }
 
+    /// Any reading will do, so it does not displace one that a launch wants.
+    pub fn want_any(&mut self, manifest: &Arc<CopiedVolume>) {
+        if self.open.is_none() {
+            self.wanted.get_or_insert_with(|| manifest.clone());
+        }
+    }
+
     pub fn has(&self, reading: FreshReading) -> bool {
         self.answered >= reading.0
     }
@@ -79,16 +91,24 @@ impl HeadWatch {
         self.known.map(|it| it.digest)
     }
 
-    /// Wants a reading at doubling intervals, for as long as no owner beats.
-    pub fn poll(&mut self, manifest: &Arc<CopiedVolume>, wake: &mut NextWake) {
-        if self.open.is_none() && self.wanted.is_none() && wake.is_due(self.heard_at + self.pause) {
+    /// Wants a reading at doubling intervals, for as long as no owner beats. But a launch that has been fenced
+    /// can beat for ever, so beats put off neither the longest interval nor a reading that is in doubt.
+    pub fn poll(
+        &mut self,
+        manifest: &Arc<CopiedVolume>,
+        around: &Surroundings,
+        wake: &mut NextWake,
+    ) {
+        let longest = if self.is_doubted { FIRST_PAUSE } else { around.settings.periods.head };
+        let due_at = (self.heard_at + self.pause).min(self.read_at + longest);
+        if self.open.is_none() && self.wanted.is_none() && wake.is_due(due_at) {
             self.want(manifest);
         }
     }
 
     /// Starts those intervals again.
     pub fn poll_soon(&mut self) {
-        self.pause = self.pause.min(FIRST_PAUSE);
+        (self.pause, self.is_doubted) = (self.pause.min(FIRST_PAUSE), true);
     }
 
     pub fn hear_beat(&mut self, now: Duration) {
@@ -108,7 +128,8 @@ impl HeadWatch {
         witness.note_write(acked, acked);
         let ticket = around.number();
         self.open = Some(HeadQuestion { ticket, cell: volume.cell(), witness });
-        self.asked += 1;
+        (self.asked, self.is_doubted) = (self.asked + 1, false);
+        around.fitness.note_question(around.now);
         around.outputs.push_back(StoreOutput::ReadHead { volume, ticket });
     }
 
@@ -122,14 +143,13 @@ impl HeadWatch {
 
     /// The mesh has refused the store. Whoever waits goes on waiting, and the store asks again later.
     pub fn take_refusal(&mut self, around: &Surroundings) {
-        self.open = None;
-        self.wanted = None;
+        (self.open, self.wanted, self.is_refused) = (None, None, true);
         self.back_off(around);
     }
 
     pub fn take(&mut self, record: Record, around: &Surroundings) {
         let Some(question) = self.open.take() else { return };
-        (self.answered, self.is_checked) = (self.asked, true);
+        (self.answered, self.is_checked, self.is_refused) = (self.asked, true, false);
         self.back_off(around);
         let read = KnownHead { digest: record.digest, epoch: record.epoch, owner: record.owner };
         let later = self.known.filter(|it| counter_of(it.digest) > counter_of(read.digest));
@@ -145,7 +165,7 @@ impl HeadWatch {
     }
 
     fn back_off(&mut self, around: &Surroundings) {
-        self.heard_at = around.now;
+        (self.heard_at, self.read_at) = (around.now, around.now);
         self.pause = (2 * self.pause).max(FIRST_PAUSE).min(around.settings.periods.head);
     }
 

@@ -2,10 +2,13 @@
 //!
 //! A disk can be wiped or put back under a running store, and an idle volume would never show that.
 
+use super::files::KeptFile;
 use super::{DiskTask, Replica};
+use crate::fitness::{CheckCause, FitnessUnknown};
+use crate::interface::JobPurpose;
 use crate::surroundings::Surroundings;
 use crate::wake::NextWake;
-use crate::{LinkNumber, ShelvedFile, VolumeOp};
+use crate::{FileStanding, LinkNumber, ShelfOp, ShelvedFile, VolumeOp};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallyguard_copies::{Cover, FromStore, Shortfall};
@@ -27,6 +30,9 @@ pub(super) struct DirectoryLooks {
     begun: u64,
     ended: u64,
     pub due_at: Duration,
+    /// What the last look found that the store may not do.
+    pub is_read_only: bool,
+    pub has_unreadable_files: bool,
 }
 
 /// Stands for a look that begins after this was made.
@@ -40,7 +46,9 @@ pub(super) struct ToolQuestion {
     cover: Option<u64>,
     head: Digest,
     look: FreshLook,
-    deadline: Duration,
+    asked_at: Duration,
+    /// Newer questions have taken its place, so it waits for nothing.
+    is_displaced: bool,
 }
 
 impl DirectoryLooks {
@@ -63,6 +71,17 @@ impl DirectoryLooks {
         self.ended = self.begun;
         self.expected.take().unwrap_or_default()
     }
+
+    /// Gives the files that can be read.
+    pub fn note_access(
+        &mut self,
+        mut files: Vec<ShelvedFile>,
+        is_writable: bool,
+    ) -> Vec<ShelvedFile> {
+        let unreadable = files.extract_if(.., |it| it.standing == FileStanding::Unreadable);
+        (self.has_unreadable_files, self.is_read_only) = (unreadable.count() > 0, !is_writable);
+        files
+    }
 }
 
 impl Replica {
@@ -76,6 +95,7 @@ impl Replica {
             wake.is_due(self.looks.due_at);
             self.looks.want();
             self.scrub(around);
+            self.check_fitness(CheckCause::Look, around);
         }
         if self.looks.is_wanted && self.looks.expected.is_none() {
             let synced = self.files.iter().filter(|it| it.1.length > 0);
@@ -85,9 +105,22 @@ impl Replica {
         }
     }
 
+    /// Tries the disk and the mesh, unless the store has fresh results.
+    fn check_fitness(&mut self, cause: CheckCause, around: &mut Surroundings) {
+        if around.fitness.begins_a_probe(cause, around.now) {
+            around.use_disk(JobPurpose::Probe, ShelfOp::Probe);
+        }
+        if self.is_open() && around.fitness.begins_a_reading(cause, around.now) {
+            self.heads.want_any(self.manifests.latest());
+        }
+    }
+
     /// False if a file that the store still counts on is gone or has shrunk, or if another has appeared.
     pub(super) fn looked(&mut self, found: Vec<ShelvedFile>) -> bool {
-        for touched in found.iter().filter(|it| it.is_touched) {
+        for touched in found.iter().filter(|it| it.standing != FileStanding::Untouched) {
+            if touched.standing == FileStanding::Foreign && touched.file.is_segment() {
+                self.files.change(touched.file).into_iter().for_each(KeptFile::distrust);
+            }
             self.suspect(touched.file);
         }
         let found = BTreeMap::from_iter(found.into_iter().map(|it| (it.file, it.length)));
@@ -115,15 +148,16 @@ impl Replica {
         link: LinkNumber,
         head: Digest,
         cover: Option<u64>,
-        around: &Surroundings,
+        around: &mut Surroundings,
     ) {
         self.scrub(around);
-        if self.heads.digest() != Some(head) {
+        self.check_fitness(CheckCause::Count, around);
+        if self.heads.digest() != Some(head) || self.heads.is_refused {
             self.heads.poll_soon();
         }
-        let (look, deadline) = (self.looks.want(), around.now + COUNT_PATIENCE);
-        self.counts.push(ToolQuestion { link, cover, head, look, deadline });
-        self.counts.iter_mut().rev().skip(MAX_COUNTS).for_each(|it| it.deadline = around.now);
+        let (look, asked_at) = (self.looks.want(), around.now);
+        self.counts.push(ToolQuestion { link, cover, head, look, asked_at, is_displaced: false });
+        self.counts.iter_mut().rev().skip(MAX_COUNTS).for_each(|it| it.is_displaced = true);
     }
 
     pub(super) fn answer_tools(&mut self, around: &mut Surroundings, wake: &mut NextWake) {
@@ -133,7 +167,18 @@ impl Replica {
                 false => Some(self.trouble().unwrap_or(Shortfall::Mending)),
             };
             let may_change = lacks.map_or(self.doubt().is_some(), |it| it == Shortfall::Mending);
-            if may_change && !wake.is_due(question.deadline) {
+            let may_change = may_change && !wake.is_due(question.asked_at + COUNT_PATIENCE);
+            let asked = (self.id, question.asked_at);
+            let (lacks, may_change) = match lacks {
+                // That the mesh has lost writes matters more.
+                Some(Shortfall::Frozen) => (lacks, may_change),
+                _ => match around.fitness.is_fit_for_a_count(asked, around.now, wake) {
+                    Ok(true) if self.is_fit() => (lacks, may_change),
+                    Ok(_) => (Some(Shortfall::Unusable), false),
+                    Err(FitnessUnknown) => (Some(Shortfall::Mending), true),
+                },
+            };
+            if may_change && !question.is_displaced {
                 self.counts.push(question);
             } else if let Some(id) = question.cover {
                 let group =
@@ -145,7 +190,7 @@ impl Replica {
                     .map(|group| Cover { group, has_owner });
                 around.answer(question.link, 0, FromStore::Covered { id, volume: self.id, cover });
             } else {
-                let mut status = self.status(around.now);
+                let mut status = self.status(around);
                 // The store may have the head's record, and not yet know that it was acked.
                 let named = self.files.find(question.head).and_then(|it| it.inventory.group);
                 status.group = named.or(status.group);

@@ -17,11 +17,11 @@ mod sweep;
 mod trial;
 mod vacancy;
 
-use crate::interface::DiskTask;
+use crate::interface::{DiskTask, JobPurpose};
 use crate::manifests::KnownManifests;
 use crate::surroundings::Surroundings;
 use crate::wake::NextWake;
-use crate::{JobTicket, LinkNumber, ShelfJob, ShelfOp, ShelfReply, StoreOutput, VolumeOp};
+use crate::{LinkNumber, ShelfOp, ShelfReply, VolumeOp};
 use bytes::Bytes;
 use chores::{MendingRounds, VolumeChore};
 use files::Holdings;
@@ -219,8 +219,7 @@ impl Replica {
 
     fn submit(&mut self, task: DiskTask, op: VolumeOp, around: &mut Surroundings) {
         self.jobs += 1;
-        let (ticket, op) = (JobTicket(Some((self.id, task))), ShelfOp::On(self.id, op));
-        around.outputs.push_back(StoreOutput::Disk(ShelfJob { ticket, op }));
+        around.use_disk(JobPurpose::Volume(self.id, task), ShelfOp::On(self.id, op));
     }
 
     fn is_open(&self) -> bool {
@@ -278,7 +277,7 @@ impl Replica {
             (self.is_label_old, self.is_labelling) = (false, true);
             self.submit(DiskTask::Label, VolumeOp::Label(self.manifests.label()), around);
         }
-        self.heads.poll(self.manifests.latest(), wake);
+        self.heads.poll(self.manifests.latest(), around, wake);
         if self.heads.is_ready_to_ask() {
             self.heads.ask(self.files.witness(), around);
         }
@@ -357,19 +356,21 @@ impl Replica {
                 self.stage = ReplicaStage::Gone;
             }
             (DiskTask::Open, _) if self.stage != ReplicaStage::Opening => {}
-            (DiskTask::Open, Ok(ShelfReply::Files(files))) => {
+            (DiskTask::Open, Ok(ShelfReply::Files { files, is_writable })) => {
                 if !files.is_empty() {
                     self.keep(around);
                     self.trial = None;
                 }
                 self.looks.end();
+                let files = self.looks.note_access(files, is_writable);
                 (self.files, self.may_have_chores) = (Holdings::found(files), true);
                 self.stage = ReplicaStage::Loading;
                 self.heads.distrust(self.manifests.latest());
             }
             (DiskTask::Open, _) => self.fail(around),
             _ if !self.is_open() => {}
-            (DiskTask::Look, Ok(ShelfReply::Files(files))) => {
+            (DiskTask::Look, Ok(ShelfReply::Files { files, is_writable })) => {
+                let files = self.looks.note_access(files, is_writable);
                 if !self.looked(files) {
                     self.fail(around);
                 }
@@ -383,7 +384,7 @@ impl Replica {
             (DiskTask::Remove, Ok(_)) => self.is_removing = false,
             // The old label still names the volume, and a full disk must not close it.
             (DiskTask::Label, _) => self.is_labelling = false,
-            (DiskTask::NoteSound, _) => {}
+            (DiskTask::Note, _) => {}
             _ => self.fail(around),
         }
     }
@@ -453,6 +454,8 @@ impl Replica {
         let index = self.files.logs_before(head).next().and_then(|it| it.index.as_ref());
         match index {
             _ if !self.mending.is_stuck => Shortfall::Mending,
+            // A file that cannot be read may be the very one.
+            _ if self.looks.has_unreadable_files => Shortfall::Unusable,
             _ if self.files.len() == 0 => Shortfall::Nothing,
             Some(index) if index.is_broken || index.sealed >= counter_of(head) => {
                 Shortfall::Damaged
@@ -461,15 +464,25 @@ impl Replica {
         }
     }
 
-    pub fn status(&self, now: Duration) -> CopyStatus {
+    /// What its files say of the latest head that it knows of.
+    pub fn lacks_its_head(&self, now: Duration) -> Option<Shortfall> {
         let is_whole = self.is_whole || self.whole_at.is_some_and(|it| now < it.1 + MOMENTS);
-        let head = self.heads.digest();
-        let shortfall = || head.map_or(Shortfall::Mending, |head| self.shortfall(head));
+        let shortfall = || self.heads.digest().map_or(Shortfall::Mending, |it| self.shortfall(it));
+        (self.trouble().or_else(|| (!is_whole).then(shortfall)))
+            .or(self.has_suspects().then_some(Shortfall::Mending))
+    }
+
+    /// Whether it could give the next receipt, given that the store as a whole could.
+    fn is_fit(&self) -> bool {
+        !self.heads.is_refused && !self.looks.is_read_only
+    }
+
+    pub fn status(&self, around: &Surroundings) -> CopyStatus {
+        let is_fit = self.is_fit() && around.fitness.fault(around.now).is_none();
         CopyStatus {
             volume: self.id,
-            head,
-            lacks: (self.trouble().or_else(|| (!is_whole).then(shortfall)))
-                .or(self.has_suspects().then_some(Shortfall::Mending)),
+            head: self.heads.digest(),
+            lacks: self.lacks_its_head(around.now).or((!is_fit).then_some(Shortfall::Unusable)),
             group: self.manifests.settled,
             bytes: self.bytes(),
             space: self.manifests.space(),

@@ -163,6 +163,7 @@ impl StoreCore {
         let (peers, machine) = (&self.around.peers, self.around.settings.machine);
         let peers_up = peers.machines().filter(|it| peers.is_up(*it)).count() as u64;
         let mut census = StoreCensus {
+            fault: self.around.fitness.fault(self.around.now),
             reserved: self.around.reserved,
             capacity: self.around.settings.capacity,
             peers_up,
@@ -170,12 +171,13 @@ impl StoreCore {
             ..StoreCensus::default()
         };
         for volume in self.volumes.values() {
-            let status = volume.status(self.around.now);
+            let status = volume.status(&self.around);
             *match status.lacks {
                 None => &mut census.whole,
                 Some(Shortfall::Mending) => &mut census.mending,
                 Some(Shortfall::Frozen) => &mut census.frozen,
                 Some(Shortfall::Spare) => &mut census.spare,
+                Some(_) if volume.lacks_its_head(self.around.now).is_none() => &mut census.unfit,
                 Some(_) => &mut census.lacking,
             } += 1;
             let is_live = |it: &PublicKey| *it == machine || peers.is_up(*it);

@@ -2,12 +2,12 @@
 
 mod gossip;
 
+use crate::interface::JobPurpose;
 use crate::manifests::manifests_in;
 use crate::replica::Replica;
 use crate::surroundings::{StoreCaller, Surroundings};
 use crate::{
-    CoreSettings, JobTicket, LinkNumber, ShelfJob, ShelfOp, ShelfReply, StoreInput, StoreOutput,
-    StoreTotals,
+    CoreSettings, JobTicket, LinkNumber, ShelfOp, ShelfReply, StoreInput, StoreOutput, StoreTotals,
 };
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
@@ -99,13 +99,19 @@ impl StoreCore {
             }
             StoreInput::FromPeer { machine, message } => self.hear_peer(machine, message),
             StoreInput::PeerDown(machine) => self.around.peers.went_down(machine, now),
-            StoreInput::Head(reading) => self.with(reading.volume, |volume, around| {
-                volume.take_reading(reading.ticket, reading.head, around);
-            }),
-            StoreInput::Disk { ticket: JobTicket(None), result } => self.take_labels(result),
-            StoreInput::Disk { ticket: JobTicket(Some((volume, task))), result } => {
-                self.with(volume, |volume, around| volume.job_ended(task, result, around));
+            StoreInput::Head(reading) => {
+                self.around.fitness.take_reading(reading.head, now);
+                self.with(reading.volume, |volume, around| {
+                    volume.take_reading(reading.ticket, reading.head, around);
+                });
             }
+            StoreInput::Disk { ticket: JobTicket(purpose), result } => match purpose {
+                JobPurpose::Labels => self.take_labels(result),
+                JobPurpose::Probe => self.around.fitness.take_probe(result, now),
+                JobPurpose::Volume(volume, task) => {
+                    self.with(volume, |volume, around| volume.job_ended(task, result, around));
+                }
+            },
             StoreInput::Tick => self.tick(),
         }
         self.spread_news();
@@ -134,7 +140,8 @@ impl StoreCore {
     /// Tells the volumes of whatever one of them, or a peer's link, has changed for all.
     fn spread_news(&mut self) {
         loop {
-            if let Some(volume) = self.around.turns.call() {
+            let Surroundings { turns, fitness, .. } = &mut self.around;
+            if let Some(volume) = turns.call().or_else(|| fitness.next_woken()) {
                 self.with(volume, |_, _| {});
             } else if std::mem::take(&mut self.around.peers.have_changed) {
                 self.with_each(Replica::peers_changed);
@@ -155,8 +162,7 @@ impl StoreCore {
     fn tick(&mut self) {
         let now = self.around.now;
         if self.labels_at.take_if(|at| *at <= now).is_some() {
-            let job = ShelfJob { ticket: JobTicket(None), op: ShelfOp::Labels };
-            self.around.outputs.push_back(StoreOutput::Disk(job));
+            self.around.use_disk(JobPurpose::Labels, ShelfOp::Labels);
         }
         if self.around.peers.wake_at <= now {
             self.around.peers.tick(now, &mut self.around.outputs);
@@ -308,7 +314,7 @@ impl StoreCore {
                 let start = after.map_or(Bound::Unbounded, Bound::Excluded);
                 let volumes =
                     self.volumes.range((start, Bound::Unbounded)).take(MAX_VOLUMES_LISTED);
-                let statuses = volumes.map(|it| it.1.status(self.around.now)).collect();
+                let statuses = volumes.map(|it| it.1.status(&self.around)).collect();
                 self.around.send(link, FromStore::Surveyed(statuses));
             }
             _ => return Err(LinkRefusal::BadRequest),

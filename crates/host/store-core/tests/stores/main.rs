@@ -2,6 +2,7 @@
 
 mod appends;
 mod chaos;
+mod fitness;
 mod groups;
 mod mending;
 mod pen;

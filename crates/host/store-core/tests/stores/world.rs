@@ -10,7 +10,7 @@ use tallyguard_copies::{Completes, FilePiece, FromStore, Shortfall, ToStore};
 use tallyguard_layout::{FileName, Needs};
 use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::founding::Charter;
-use tallyguard_protocol::head_reader::{HeadReading, ReadHead};
+use tallyguard_protocol::head_reader::{HeadReading, ReadHead, StoreRefusal};
 use tallyguard_protocol::ids::{Digest, VolumeId};
 use tallyguard_protocol::record::{Command, Record, Sender, VolumeState};
 use tallyguard_protocol::store_link::{LinkPeer, ProgramPeer};
@@ -42,6 +42,8 @@ pub struct World {
     pub mesh: VolumeState,
     pub generation: u16,
     pub is_mesh_silent: bool,
+    /// What the mesh answers every store.
+    pub refusal: Option<StoreRefusal>,
     pub readings: usize,
     /// Each store's questions, and the answers that are on their way.
     questions: Vec<(usize, u64)>,
@@ -77,6 +79,10 @@ impl World {
     }
 
     pub fn with_capacity(stores: usize, seed: u64, capacity: u64) -> Self {
+        Self::with_settings(stores, seed, capacity, PERIODS)
+    }
+
+    pub fn with_settings(stores: usize, seed: u64, capacity: u64, periods: StorePeriods) -> Self {
         let bed = Testbed::new(1);
         let cell = bed.paper_cell().charter;
         let delays =
@@ -84,10 +90,7 @@ impl World {
         let (mut fleet, origin) = (StoreFleet::new(delays, seed), cell.body.rules.origin());
         for store in 0..stores as u64 {
             let (machine, authority) = (bed.machine(store).key.public(), origin.authority.clone());
-            fleet.add(
-                Duration::ZERO,
-                CoreSettings { machine, authority, capacity, seed, periods: PERIODS },
-            );
+            fleet.add(Duration::ZERO, CoreSettings { machine, authority, capacity, seed, periods });
         }
         Self {
             volume: VolumeId::new(origin.lineage(), "volume"),
@@ -101,6 +104,7 @@ impl World {
             mesh: VolumeState::Unknown,
             generation: 0,
             is_mesh_silent: false,
+            refusal: None,
             readings: 0,
             questions: Vec::new(),
             answers: VecDeque::new(),
@@ -187,6 +191,7 @@ impl World {
                 VolumeState::Destroyed => ReadHead::Destroyed,
                 _ => ReadHead::Unborn,
             };
+            let head = self.refusal.map_or(head, ReadHead::Refused);
             self.readings += 1;
             self.answers.push_back((
                 self.now + 5 * MILLISECOND,
@@ -194,6 +199,11 @@ impl World {
                 HeadReading { volume: self.volume, ticket, head },
             ));
         }
+    }
+
+    pub fn answer_for_another_volume(&mut self, store: usize) {
+        let reading = HeadReading { volume: VolumeId([0; 16]), ticket: 0, head: ReadHead::Unborn };
+        self.fleet.give_reading(self.now, store, reading);
     }
 
     fn audit(&mut self) {
@@ -363,7 +373,16 @@ impl World {
     }
 
     pub fn try_to_boot(&mut self, patience: Duration) -> Result<TestLaunch, Box<TestLaunch>> {
-        let (mut launch, Record { epoch, digest, .. }) = (self.launch(), self.record());
+        let launch = self.launch();
+        self.try_to_boot_as(launch, patience)
+    }
+
+    pub fn try_to_boot_as(
+        &mut self,
+        mut launch: TestLaunch,
+        patience: Duration,
+    ) -> Result<TestLaunch, Box<TestLaunch>> {
+        let Record { epoch, digest, .. } = self.record();
         if !self.gather(&mut launch, &[ToStore::Ask { head: digest }], digest, patience) {
             return Err(launch.into());
         }

@@ -48,11 +48,16 @@ impl StallingShelf {
 
 impl Shelf for StallingShelf {
     fn run(&self, op: &ShelfOp) -> io::Result<ShelfReply> {
-        let ShelfOp::On(volume, op) = op else { return Ok(ShelfReply::Labels(Vec::new())) };
+        let (volume, op) = match op {
+            ShelfOp::Labels => return Ok(ShelfReply::Labels(Vec::new())),
+            ShelfOp::Probe => return Ok(ShelfReply::Room(u64::MAX)),
+            ShelfOp::On(volume, op) => (volume, op),
+        };
         drop(self.0.1.wait_while(self.0.0.lock().unwrap(), |stalled| stalled.contains(volume)));
         Ok(match op {
             VolumeOp::Open(_) | VolumeOp::Look => {
-                ShelfReply::Files(vec![ShelvedFile { file: SEGMENT, length: 4, is_touched: false }])
+                let file = ShelvedFile { file: SEGMENT, length: 4, standing: Default::default() };
+                ShelfReply::Files { files: vec![file], is_writable: true }
             }
             VolumeOp::Read { .. } => ShelfReply::Bytes(Bytes::from_static(b"data")),
             _ => ShelfReply::Done,

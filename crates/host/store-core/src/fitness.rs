@@ -1,0 +1,170 @@
+//! Whether the store could give the next receipt. Old files do not show that, so it tries its disk and the mesh.
+//!
+//! An unfit store counts for no tool, peer or metric. It still serves reads and boots, and takes what appends it can.
+
+use crate::ShelfReply;
+use crate::wake::NextWake;
+use std::collections::BTreeSet;
+use std::time::Duration;
+use std::{fmt, io};
+use tallyguard_copies::MAX_UNTAKEN;
+use tallyguard_protocol::head_reader::{ReadHead, StoreRefusal};
+use tallyguard_protocol::ids::VolumeId;
+
+/// A disk or a mesh that takes longer has failed. A tool waits five seconds for its count.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// A count takes a result of this age. Anyone can ask, so these also bound the syncs and readings that counts cost.
+const FRESH_PROBE: Duration = Duration::from_millis(100);
+const FRESH_READING: Duration = Duration::from_secs(1);
+/// A volume's look takes a result of this age.
+const RECENT: Duration = Duration::from_secs(45);
+/// What one owner may have on its way.
+const LEAST_ROOM: u64 = MAX_UNTAKEN as u64;
+
+/// Why a store could not give the next receipt.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Unfitness {
+    /// A small write has failed.
+    DiskFails,
+    /// It has not ended.
+    DiskStalls,
+    /// The disk has next to no room.
+    DiskIsFull,
+    /// The store cannot learn who owns a volume, since the mesh refuses it.
+    Refused(StoreRefusal),
+    /// Or since the mesh does not answer.
+    MeshIsSilent,
+}
+
+impl fmt::Display for Unfitness {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::DiskFails => f.write_str("the store cannot write to its disk"),
+            Self::DiskStalls => f.write_str("the store's disk has stalled"),
+            Self::DiskIsFull => f.write_str("the store's disk is full"),
+            Self::Refused(why) => why.fmt(f),
+            Self::MeshIsSilent => f.write_str("the mesh does not answer the store"),
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Fitness {
+    disk: FitnessCheck,
+    mesh: FitnessCheck,
+    /// When the store last asked for a head only to see whether it gets one.
+    sounded_at: Option<Duration>,
+    /// The volumes whose counts wait for a result, and those that have yet to hear of one.
+    waiting: BTreeSet<VolumeId>,
+    woken: BTreeSet<VolumeId>,
+}
+
+#[derive(Debug, Default)]
+struct FitnessCheck {
+    /// Since then it has been tried, with no result.
+    open_since: Option<Duration>,
+    ended_at: Option<Duration>,
+    fault: Option<Unfitness>,
+}
+
+impl FitnessCheck {
+    fn is_overdue(&self, now: Duration) -> bool {
+        self.open_since.is_some_and(|since| since + PATIENCE <= now)
+    }
+
+    fn has_ended_within(&self, age: Duration, of: Duration) -> bool {
+        self.ended_at.is_some_and(|at| of <= at + age)
+    }
+}
+
+/// Why the store tries its disk and the mesh.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum CheckCause {
+    Count,
+    Look,
+}
+
+impl CheckCause {
+    fn oldest_result(self, for_a_count: Duration) -> Duration {
+        if self == Self::Count { for_a_count } else { RECENT }
+    }
+}
+
+/// The store has yet to learn whether it is fit.
+#[derive(Debug)]
+pub(crate) struct FitnessUnknown;
+
+impl Fitness {
+    /// By the last results.
+    pub fn fault(&self, now: Duration) -> Option<Unfitness> {
+        let stall = self.disk.is_overdue(now).then_some(Unfitness::DiskStalls);
+        let silence = self.mesh.is_overdue(now).then_some(Unfitness::MeshIsSilent);
+        self.mesh.fault.or(stall).or(self.disk.fault).or(silence)
+    }
+
+    /// By results that are fresh for a count that came at `asked_at`. Until those come, it has the volume woken.
+    pub fn is_fit_for_a_count(
+        &mut self,
+        (volume, asked_at): (VolumeId, Duration),
+        now: Duration,
+        wake: &mut NextWake,
+    ) -> Result<bool, FitnessUnknown> {
+        if self.disk.has_ended_within(FRESH_PROBE, asked_at)
+            && self.mesh.has_ended_within(FRESH_READING, asked_at)
+        {
+            return Ok(self.fault(now).is_none());
+        }
+        if self.disk.is_overdue(now)
+            || self.mesh.is_overdue(now)
+            || wake.is_due(asked_at + PATIENCE)
+        {
+            return Ok(false);
+        }
+        self.waiting.insert(volume);
+        Err(FitnessUnknown)
+    }
+
+    /// Whether to try the disk now.
+    pub fn begins_a_probe(&mut self, cause: CheckCause, now: Duration) -> bool {
+        let is_fresh = self.disk.has_ended_within(cause.oldest_result(FRESH_PROBE), now);
+        !is_fresh && self.disk.open_since.is_none() && self.disk.open_since.replace(now).is_none()
+    }
+
+    /// The same for the mesh, which is tried by reading any head.
+    pub fn begins_a_reading(&mut self, cause: CheckCause, now: Duration) -> bool {
+        let is_due = !self.mesh.has_ended_within(cause.oldest_result(FRESH_READING), now)
+            && self.sounded_at.is_none_or(|at| at + FRESH_READING <= now);
+        if is_due {
+            self.sounded_at = Some(now);
+        }
+        is_due
+    }
+
+    pub fn note_question(&mut self, now: Duration) {
+        self.mesh.open_since.get_or_insert(now);
+    }
+
+    pub fn take_reading(&mut self, head: ReadHead, now: Duration) {
+        let fault = if let ReadHead::Refused(why) = head { Some(why) } else { None };
+        self.mesh = self.ended(fault.map(Unfitness::Refused), now);
+    }
+
+    pub fn take_probe(&mut self, result: io::Result<ShelfReply>, now: Duration) {
+        let fault = match result {
+            Ok(ShelfReply::Room(room)) => (room < LEAST_ROOM).then_some(Unfitness::DiskIsFull),
+            Err(it) if it.kind() == io::ErrorKind::StorageFull => Some(Unfitness::DiskIsFull),
+            _ => Some(Unfitness::DiskFails),
+        };
+        self.disk = self.ended(fault, now);
+    }
+
+    fn ended(&mut self, fault: Option<Unfitness>, now: Duration) -> FitnessCheck {
+        self.woken.append(&mut self.waiting);
+        FitnessCheck { open_since: None, ended_at: Some(now), fault }
+    }
+
+    /// A volume whose count may now have its answer.
+    pub fn next_woken(&mut self) -> Option<VolumeId> {
+        self.woken.pop_first()
+    }
+}

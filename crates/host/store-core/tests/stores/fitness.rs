@@ -1,0 +1,148 @@
+//! A store counts only if it has hashed its files, and could give the next receipt.
+
+use crate::world::*;
+use std::time::Duration;
+use tallyguard_copies::{Shortfall, ToStore};
+use tallyguard_protocol::head_reader::StoreRefusal;
+use tallyguard_store_core::{StoreCensus, StorePeriods, Unfitness};
+
+fn census(world: &World, store: usize) -> StoreCensus {
+    world.fleet.core(store).unwrap().census()
+}
+
+const STALL: Duration = Duration::from_secs(200);
+
+type Fault = fn(&mut World, bool);
+
+const FAULTS: [(Unfitness, Fault); 4] = [
+    (Unfitness::DiskIsFull, |world, is_on| world.fleet.shelf(0).set_full(is_on)),
+    (Unfitness::DiskStalls, |world, is_on| {
+        world.fleet.stall_disk(0, world.now + if is_on { STALL } else { MILLISECOND });
+    }),
+    (Unfitness::Refused(StoreRefusal::SignerRetired), |world, is_on| {
+        world.refusal = is_on.then_some(StoreRefusal::SignerRetired);
+    }),
+    (Unfitness::MeshIsSilent, |world, is_on| world.is_mesh_silent = is_on),
+];
+
+#[test]
+fn a_store_that_could_give_no_receipt_is_not_counted_though_it_has_the_head() {
+    for (why, fault) in FAULTS {
+        let mut world = World::new(3, 0);
+        let _owner = world.filled();
+        assert_eq!(world.count(0), None);
+        world.wait(2 * SECOND);
+        fault(&mut world, true);
+        assert_eq!(world.count(0), Some(Shortfall::Unusable), "{why}");
+        assert!(world.has_head(0));
+        fault(&mut world, false);
+        world.wait(STALL);
+        assert_eq!(world.count(0), None, "{why}");
+    }
+}
+
+#[test]
+fn the_metrics_show_an_unfit_store_though_nobody_asks_and_its_owner_beats() {
+    for (why, fault) in FAULTS {
+        let periods = StorePeriods::default();
+        let mut world = World::with_settings(3, 0, u64::MAX, periods);
+        let mut owner = world.filled();
+        fault(&mut world, true);
+        for _ in 0..2 * periods.look.as_secs() {
+            world.beat(&mut owner);
+            world.wait(SECOND);
+        }
+        let StoreCensus { fault, whole, unfit, short_of_copies, .. } = census(&world, 0);
+        assert_eq!((fault, whole, unfit, short_of_copies), (Some(why), 0, 1, 1));
+    }
+}
+
+#[test]
+fn a_full_spare_is_no_stand_in_and_a_full_home_still_serves_a_boot() {
+    let mut world = World::new(6, 0);
+    let owner = world.filled();
+    world.end(owner);
+    (0..6).for_each(|store| world.fleet.shelf(store).set_full(true));
+    world.wait(SECOND);
+    assert!((0..6).all(|store| world.count(store) == Some(Shortfall::Unusable)));
+    world.boot();
+}
+
+#[test]
+fn no_number_of_counts_costs_more_than_a_reading_a_second() {
+    let mut world = World::new(3, 0);
+    let mut owner = world.filled();
+    let before = world.readings;
+    for _ in 0..500 {
+        world.beat(&mut owner);
+        world.count(0);
+        world.wait(10 * MILLISECOND);
+    }
+    assert!(world.readings - before <= world.now.as_secs() as usize);
+}
+
+#[test]
+fn a_fenced_owners_beats_keep_no_store_from_the_head() {
+    for is_counted in [true, false] {
+        let mut world = World::new(3, 0);
+        let mut fenced = world.filled();
+        let mut successor = world.launch();
+        successor.cut_from.insert(2);
+        let mut successor = world.try_to_boot_as(successor, SECOND).ok().unwrap();
+        world.write(&mut successor, 1);
+        let patience = if is_counted { 3 * SECOND } else { PERIODS.head + SECOND };
+        for _ in 0..4 * patience.as_secs() {
+            world.beat(&mut fenced);
+            _ = is_counted.then(|| world.count(2));
+            // Other volumes' readings show the store that the mesh answers.
+            world.answer_for_another_volume(2);
+            world.wait(SECOND / 4);
+        }
+        assert!(world.has_head(2), "{is_counted}");
+    }
+}
+
+/// Store 0 is given another's files, as by `volume seed` or from a backup, with one segment damaged.
+#[test]
+fn a_segment_that_the_store_has_not_hashed_gets_no_receipt() {
+    let mut world = World::new(3, 0);
+    let owner = world.filled();
+    world.end(owner);
+    let (volume, mut files) = (world.volume, world.fleet.shelf(1).read_files(world.volume));
+    files.iter_mut().find(|it| it.0.is_segment()).unwrap().1[5] ^= 1;
+    (0..3).for_each(|store| world.kill(store));
+    world.sabotage(0).replace_files(volume, std::iter::empty());
+    world.start(0);
+    world.wait(SECOND);
+    world.fleet.shelf(0).replace_files(volume, files.into_iter());
+    world.forgive(0);
+    assert!(world.try_to_boot(SECOND).is_err());
+    assert_eq!(world.count(0), Some(Shortfall::Damaged));
+    world.start(1);
+    world.boot();
+}
+
+#[test]
+fn a_restart_does_not_make_a_store_forget_that_a_segment_is_damaged() {
+    let mut world = World::new(3, 0);
+    let mut owner = world.filled();
+    let (volume, file) = (world.volume, world.files(0).into_iter().find(|it| it.is_segment()));
+    (1..3).for_each(|store| world.kill(store));
+    world.sabotage(0).flip(volume, file.unwrap(), 5);
+    world.tell_all(&owner, ToStore::Suspect { volume, file: file.unwrap() });
+    world.wait(SECOND);
+    world.kill(0);
+    world.start(0);
+    world.forgive(0);
+    world.redial(&mut owner, &[]);
+    world.wait(SECOND);
+    assert!(!world.fleet.core(0).unwrap().holds(volume, world.head()));
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn believing_a_name_is_caught() {
+    let bug = tallyguard_protocol::planted::Bug::StoreBelievesNames;
+    let test = a_segment_that_the_store_has_not_hashed_gets_no_receipt;
+    assert!(caught(bug, test).contains("a false receipt"));
+}
