@@ -29,7 +29,8 @@ fn product_crates() -> Vec<PathBuf> {
 
 /// The same, with the lab's.
 fn all_crates() -> Vec<PathBuf> {
-    [product_crates(), entries(&root().join("lab"))].concat()
+    let lab = entries(&root().join("lab")).into_iter();
+    product_crates().into_iter().chain(lab.filter(|dir| dir.join("Cargo.toml").exists())).collect()
 }
 
 fn read(path: &Path) -> String {

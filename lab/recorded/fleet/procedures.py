@@ -1,0 +1,46 @@
+"""What the operator does in several episodes."""
+
+import asyncio
+import re
+from asyncio import sleep
+from collections.abc import Awaitable, Callable
+
+from fleet.faults import fault
+from fleet.machines import cells
+from fleet.mesh import publish, roots_sign
+from fleet.run import now, rng, say, span, tg
+
+
+async def short_of_copies() -> str | None:
+    _, said = await tg("volume", "copies", "--fewer-than", 3, "--timeout", 5, check=None)
+    return None if re.search(r"^0 of", said, re.M) else said
+
+
+async def wait_for(question: Callable[[], Awaitable[str | None]], timeout: float) -> float:
+    began = told = now()
+    while (said := await question()) and now() < began + timeout:
+        if now() > told + 20:
+            told = say("waiting:", said) or now()
+        await sleep(0.3)
+    if said:
+        say("STILL:", said)
+    return now() - began + bool(said)
+
+
+async def recover(cell: str, harms: list[str]) -> None:
+    seats = cells[cell]
+    with span("recovery"), fault("recovery", cell, harms):
+        if rng.random() < 0.3:  # The first step is optional when no node runs, and is then slow.
+            await tg("recover", "--cell", cell, "--yes", "--timeout", 2, check=None)
+        await publish()
+        for node in seats:
+            await node.stop("node")
+            node.start_as = "recover"
+        await asyncio.gather(*(it.power_on() for it in seats))
+        for document in "proposal", "confirmation", None:
+            await tg("recover", "--cell", cell, "--timeout", 40, check=(6 if document else 0,))
+            if document:
+                await roots_sign(f"mesh/cells/{cell}/{document}.json")
+        for node in seats:
+            node.start_as = "join"
+        await publish()
