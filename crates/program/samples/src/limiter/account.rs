@@ -1,12 +1,11 @@
 //! An account's record, in its two forms.
 
 use crate::stored::Stored;
-use serde::ser::SerializeTuple;
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tallyguard_sdk::protocol::Hash;
 
-#[derive(Clone, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Account {
     /// Hashed, so that comparing a guess tells nothing of the PIN's length.
     pub pin: Hash,
@@ -15,27 +14,12 @@ pub struct Account {
     pub remaining: u32,
 }
 
-/// An account with the guesses that it has just paid for. If this is stored, the one write also
+/// An account with the guesses that it has just paid for. The one write also
 /// saves any refill, since every launch that reads it comes to the same verdicts.
 #[derive(Serialize, Deserialize)]
 pub struct ChargedAccount {
     pub account: Account,
     pub guesses: Vec<Hash>,
-}
-
-/// Pads `remaining` to the width of `attempts`, so that a full volume cannot refuse a refill.
-/// Postcard reads a padded number like any other.
-impl Serialize for Account {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let width = self.attempts.max(1).ilog(128) + 1;
-        let mut fields = serializer.serialize_tuple(1 + width as usize)?;
-        fields.serialize_element(&(&self.pin, &self.secret, self.attempts))?;
-        for at in 0..width {
-            let more = if at + 1 < width { 0x80 } else { 0 };
-            fields.serialize_element(&((self.remaining >> (7 * at)) as u8 & 0x7f | more))?;
-        }
-        fields.end()
-    }
 }
 
 impl Stored for Account {

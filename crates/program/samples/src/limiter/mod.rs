@@ -1,6 +1,7 @@
 //! A secret behind a PIN, with a budget of attempts that no restart or old disk can refill.
 //!
-//! An account has a timer only while it has no attempts left, so every refill clears it.
+//! Every guess is stored with its charge, so no verdict needs a second write, which a full volume could refuse.
+//! A charge that takes the last attempt starts the account's timer, which counts only while no attempt is left.
 
 mod account;
 mod turns;
@@ -56,17 +57,15 @@ pub struct PinLimiter {
 
 enum AccountState {
     Open(Account),
-    /// It has attempts left, whatever the verdicts.
-    Unjudged(ChargedAccount),
+    /// With its timer, if the charge took the last attempt.
+    Unjudged(ChargedAccount, TimerState),
     /// With the time that is left, if the lockout will end.
     Locked(Option<Duration>),
 }
 
 /// What a confirmed call to charge some guesses has done.
 enum ChargeOutcome {
-    WithGuesses(ChargedAccount),
-    /// A refill needs a write of its own.
-    WithoutGuesses(ChargedAccount),
+    Charged(ChargedAccount),
     /// Nothing, since the account's last charge must be judged first.
     Deferred(ChargedAccount),
     Locked(Option<Duration>),
@@ -143,21 +142,15 @@ impl PinLimiter {
             self.volume.read(|_| ()).await?;
             self.is_in_doubt.store(false, Ordering::SeqCst);
         }
-        let mut may_grow = true;
         loop {
-            match self.charge(name, pins, may_grow).await {
-                Ok(ChargeOutcome::WithGuesses(charged)) => return Ok(self.judge(name, charged)),
-                Ok(ChargeOutcome::WithoutGuesses(charged)) => {
-                    return self.judge_and_refill(name, charged).await;
-                }
-                Ok(ChargeOutcome::Deferred(earlier)) => drop(self.judge(name, earlier)),
-                Ok(ChargeOutcome::Locked(left)) => {
+            match self.charge(name, pins).await? {
+                ChargeOutcome::Charged(charged) => return Ok(self.judge(name, charged)),
+                ChargeOutcome::Deferred(earlier) => drop(self.judge(name, earlier)),
+                ChargeOutcome::Locked(left) => {
                     let mut fields = AccountState::Locked(left).fields();
                     fields["verdict"] = "locked".into();
                     return Ok(vec![fields; pins.len()]);
                 }
-                Err(Error::TooLarge { .. }) if may_grow => may_grow = false,
-                Err(error) => return Err(error),
             }
         }
     }
@@ -168,90 +161,66 @@ impl PinLimiter {
         verdicts
     }
 
-    async fn judge_and_refill(
-        &self,
-        name: &str,
-        charged: ChargedAccount,
-    ) -> Result<Vec<Value>, Error> {
-        let (saved, (account, verdicts)) = (charged.account.remaining, charged.judge());
-        if account.remaining != saved {
-            // The charge has landed, so no failure may say that the guess changed nothing.
-            let doubted = |it: Error| if it.in_doubt() { it } else { Error::InDoubt(it.into()) };
-            self.volume.transact(|tx| self.save(tx, name, &account)).await.map_err(doubted)?;
-        }
-        Ok(verdicts)
-    }
-
     /// If the account is open, takes an attempt for each of the first `pins`, and drops the rest.
-    async fn charge(
-        &self,
-        name: &str,
-        pins: &mut Vec<Hash>,
-        may_grow: bool,
-    ) -> Result<ChargeOutcome, Error> {
+    async fn charge(&self, name: &str, pins: &mut Vec<Hash>) -> Result<ChargeOutcome, Error> {
         let mut is_locked = false;
         let outcome = self.volume.transact(|tx| {
             let account = match self.state_of(tx, name)? {
                 AccountState::Open(account) => account,
-                AccountState::Unjudged(earlier) => return Ok(ChargeOutcome::Deferred(earlier)),
+                AccountState::Unjudged(earlier, _) => return Ok(ChargeOutcome::Deferred(earlier)),
                 AccountState::Locked(left) => {
                     is_locked = true;
                     return Ok(ChargeOutcome::Locked(left));
                 }
             };
-            // A write that is refused for its size would take the ended wait with it.
-            let may_grow =
-                may_grow && !self.lockout.as_ref().is_some_and(|it| it.is_unsaved(tx, name));
             pins.truncate(account.remaining.div_ceil(SHARES) as usize);
             let charged = account.charge(pins);
-            lock(&self.judged).remove(name);
-            is_locked = charged.account.remaining == 0;
-            if is_locked || !may_grow {
-                self.save(tx, name, &charged.account)?;
-                if let Some(lockout) = self.lockout.as_ref().filter(|_| may_grow) {
-                    lockout.start(tx, name)?;
-                }
-                return Ok(ChargeOutcome::WithoutGuesses(charged));
-            }
             // If this write is refused, each of these is judged again at its next guess.
-            let judged = std::mem::take(&mut *lock(&self.judged));
-            judged.iter().try_for_each(|(name, it)| it.save(tx, name))?;
-            self.save(tx, name, &charged).map(|()| ChargeOutcome::WithGuesses(charged))
+            let mut judged = std::mem::take(&mut *lock(&self.judged));
+            judged.remove(name);
+            for (name, account) in judged {
+                account.save(tx, &name)?;
+                if account.remaining > 0 {
+                    self.clear_timer(tx, &name)?;
+                }
+            }
+            charged.save(tx, name)?;
+            match &self.lockout {
+                Some(lockout) if charged.account.remaining == 0 => lockout.start(tx, name)?,
+                _ => self.clear_timer(tx, name)?,
+            }
+            Ok::<_, Error>(ChargeOutcome::Charged(charged))
         });
-        // The account may have been locked while the volume was full, or with no `--lockout`.
+        // The account may have been locked with no `--lockout`.
         if let Some(lockout) = self.lockout.as_ref().filter(|_| is_locked) {
-            let _ = self.volume.transact(|tx| start_if_locked(lockout, tx, name)).await;
+            let _ = self.volume.transact(|tx| start_if_unset(lockout, tx, name)).await;
         }
         Ok(outcome.await?.value)
     }
 
     fn state_of(&self, view: &View, name: &str) -> Result<AccountState, Error> {
-        let known = lock(&self.judged).get(name).cloned();
-        let Some(account) = known.or_else(|| Account::load(view, name).ok()) else {
-            return ChargedAccount::load(view, name).map(AccountState::Unjudged);
+        let timer_of = |account: &Account| match &self.lockout {
+            Some(lockout) if account.remaining == 0 => lockout.state(view, name),
+            _ => Ok(TimerState::Unset),
         };
-        if account.remaining > 0 {
-            return Ok(AccountState::Open(account));
+        let known = lock(&self.judged).get(name).cloned();
+        if let Some(account) = known.or_else(|| Account::load(view, name).ok()) {
+            return timer_of(&account).map(|timer| AccountState::of(account, timer));
         }
-        Ok(match self.lockout.as_ref().map(|it| it.state(view, name)).transpose()? {
-            Some(TimerState::Over) => {
-                AccountState::Open(Account { remaining: account.attempts, ..account })
-            }
-            Some(TimerState::Running(left)) => AccountState::Locked(Some(left)),
-            Some(TimerState::Unset) | None => AccountState::Locked(None),
-        })
+        let charged = ChargedAccount::load(view, name)?;
+        timer_of(&charged.account).map(|timer| AccountState::Unjudged(charged, timer))
     }
 
-    fn save(&self, tx: &mut Transaction, name: &str, account: &impl Stored) -> Result<(), Error> {
-        account.save(tx, name)?;
-        self.lockout.as_ref().map_or(Ok(()), |lockout| lockout.clear(tx, name))
+    /// A wait that is only in memory stays, since a write that is refused would take it along.
+    fn clear_timer(&self, tx: &mut Transaction, name: &str) -> Result<(), Error> {
+        let saved = self.lockout.as_ref().filter(|lockout| !lockout.is_unsaved(tx, name));
+        saved.map_or(Ok(()), |lockout| lockout.clear(tx, name))
     }
 }
 
-fn start_if_locked(lockout: &Timer, tx: &mut Transaction, name: &str) -> Result<(), Error> {
-    let is_due =
-        Account::load(tx, name)?.remaining == 0 && lockout.state(tx, name)? == TimerState::Unset;
-    if !is_due {
+/// The caller must have the turn of an account that is locked.
+fn start_if_unset(lockout: &Timer, tx: &mut Transaction, name: &str) -> Result<(), Error> {
+    if lockout.state(tx, name)? != TimerState::Unset {
         return Ok(());
     }
     // The volume may refuse the write for its size.
@@ -260,10 +229,19 @@ fn start_if_locked(lockout: &Timer, tx: &mut Transaction, name: &str) -> Result<
 }
 
 impl AccountState {
+    fn of(account: Account, timer: TimerState) -> Self {
+        match timer {
+            _ if account.remaining > 0 => Self::Open(account),
+            TimerState::Over => Self::Open(Account { remaining: account.attempts, ..account }),
+            TimerState::Running(left) => Self::Locked(Some(left)),
+            TimerState::Unset => Self::Locked(None),
+        }
+    }
+
     /// Only for a state that the mesh has confirmed.
     fn fields(self) -> Value {
         match self {
-            Self::Unjudged(charged) => Self::Open(charged.judge().0).fields(),
+            Self::Unjudged(charged, timer) => Self::of(charged.judge().0, timer).fields(),
             Self::Open(account) => json!({"remaining": account.remaining}),
             Self::Locked(None) => json!({"remaining": 0}),
             Self::Locked(Some(left)) => json!({"remaining": 0, "retry_after_s": left.as_secs()}),

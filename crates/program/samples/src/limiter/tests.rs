@@ -21,18 +21,21 @@ fn enrolled(mesh: &MemoryMesh, disk: &MemoryDisk, timeout: Duration) -> PinLimit
 }
 
 #[test]
-fn a_guess_that_fails_after_its_charge_is_in_doubt() {
+fn a_right_guess_on_the_last_attempt_is_saved_by_its_charge_alone() {
     let (mesh, disk) = (MemoryMesh::new(0), MemoryDisk::default());
-    let (limiter, mut pins) = (enrolled(&mesh, &disk, Duration::from_secs(2)), vec![hash("1234")]);
-    let Ok(ChargeOutcome::WithoutGuesses(charged)) =
-        block_on(limiter.charge("a", &mut pins, false))
-    else {
-        panic!("no charge")
-    };
-    let _successor = mesh.open("pins", &disk).unwrap();
-    limiter.volume.ended().wait();
-    let failure = block_on(limiter.judge_and_refill("a", charged)).unwrap_err();
-    assert_eq!((failure.code(), failure.in_doubt()), (Code::Fenced, true));
+    for (pin, next) in [("1234", "right"), ("0", "locked")] {
+        let limiter = enrolled(&mesh, &disk, Duration::from_secs(60));
+        limiter.volume.transact(|tx| account(3, 1).save(tx, "a")).wait().unwrap();
+        let counter = || limiter.volume.transact(|_| Ok::<_, Error>(())).wait().unwrap().counter;
+        let before = counter();
+        block_on(limiter.guess("a", pin)).unwrap();
+        assert_eq!(counter(), before + 1);
+        let volume = mesh.open("pins", &disk).unwrap().pipelined().clone();
+        let limiter = Arc::new(PinLimiter::new(volume, None));
+        let asked = limiter.answer(Request::Remaining { account: "a".into() });
+        assert_eq!(block_on(asked.fields).unwrap()["remaining"], if pin == "0" { 0 } else { 3 });
+        assert_eq!(block_on(limiter.guess("a", "1234")).unwrap()["verdict"], next);
+    }
 }
 
 #[test]
@@ -142,40 +145,54 @@ fn the_write_that_spends_the_last_attempt_starts_the_lockout() {
 }
 
 #[test]
-fn a_volume_with_no_room_for_a_timer_still_judges_the_last_attempt_and_ends_each_lockout_in_time() {
+fn a_right_last_guess_leaves_no_lockout_behind() {
     let mesh = MemoryMesh::new(0);
     let volume = enrolled(&mesh, &MemoryDisk::default(), Duration::from_secs(120)).volume;
+    volume.transact(|tx| account(9, 9).save(tx, "b")).wait().unwrap();
+    let relay = TimeRelay::open().unwrap();
+    relay.play(TimeTrick::Hold);
+    let limiter = with_a_lockout(volume.clone(), &relay);
+    let ask = |name, pin| block_on(limiter.guess(name, pin)).unwrap()["remaining"].clone();
+    assert_eq!(["0", "0", "1234"].map(|pin| ask("a", pin)), [2, 1, 3]);
+    ask("b", "0");
+    let timer = volume.read(|view| limiter.lockout.as_ref().unwrap().state(view, "a"));
+    assert_eq!(timer.wait().unwrap(), Ok(TimerState::Unset));
+}
+
+#[test]
+fn a_full_volume_spends_no_attempt_and_still_ends_a_lockout_in_time() {
+    let mesh = MemoryMesh::new(0);
+    let volume = enrolled(&mesh, &MemoryDisk::default(), Duration::from_secs(120)).volume;
+    for (name, remaining) in [("last", 1), ("locked", 0)] {
+        volume.transact(|tx| account(3, remaining).save(tx, name)).wait().unwrap();
+    }
     let mut keys = (0u32..).map(u32::to_be_bytes);
     for size in (0..=20).rev().map(|bits| 1 << bits) {
         while volume.put(keys.next().unwrap(), vec![0; size]).wait().is_ok() {}
     }
     let relay = TimeRelay::open().unwrap();
-    let limiter = with_a_lockout(volume, &relay);
-    let ask = |pin| block_on(limiter.guess("a", pin)).unwrap();
-    let verdicts = ["0", "0", "1234", "0", "0", "0"].map(|pin| ask(pin)["verdict"] == "right");
-    assert_eq!(verdicts, [false, false, true, false, false, false]);
+    let limiter = with_a_lockout(volume.clone(), &relay);
+    let ask = |name| block_on(limiter.guess(name, "1234"));
+    let refusal = ask("last").unwrap_err();
+    assert_eq!((refusal.code(), refusal.in_doubt()), (Code::TooLarge, false));
     let is_locked = || {
         std::thread::sleep(Duration::from_millis(10));
-        ask("1234")["verdict"] == "locked"
+        ask("locked").is_ok_and(|answer| answer["verdict"] == "locked")
     };
-    for _ in 0..2 {
-        let queries = relay.queries();
-        assert!((0..12_000).take_while(|_| is_locked()).any(|_| relay.queries() > queries + 2));
-        assert!((0..12_000).inspect(|_| relay.advance(3600)).any(|_| !is_locked()));
-        assert_eq!(["0"; 3].map(|pin| ask(pin)["remaining"].clone()), [2, 1, 0]);
-    }
+    let queries = relay.queries();
+    assert!((0..12_000).take_while(|_| is_locked()).any(|_| relay.queries() > queries + 2));
+    assert!((0..12_000).inspect(|_| relay.advance(3600)).any(|_| !is_locked()));
+    // That guess was refused, and has not begun the wait again.
+    assert_eq!(ask("locked").unwrap_err().code(), Code::TooLarge);
+    volume.delete(0u32.to_be_bytes()).wait().unwrap();
+    assert_eq!(["last", "locked"].map(|name| ask(name).unwrap()["verdict"].clone()), ["right"; 2]);
 }
 
 #[test]
-fn a_refill_takes_no_more_room_than_the_charge_left() {
-    for attempts in [1, 127, 128, 16_384, u32::MAX] {
-        let full = postcard::to_stdvec(&(hash("1234"), "s", attempts, attempts)).unwrap();
-        for remaining in [0, attempts - 1, attempts] {
-            let bytes = postcard::to_stdvec(&account(attempts, remaining)).unwrap();
-            let (read, rest): (Account, _) = postcard::take_from_bytes(&bytes).unwrap();
-            assert_eq!((bytes.len(), read.remaining, rest.len()), (full.len(), remaining, 0));
-        }
-    }
+fn a_record_of_release_0_7_is_read_though_its_count_is_padded() {
+    let padded = [&[32], &hash("1234").0[..], b"\x01s", &[0x80, 1], &[0x85, 0]].concat();
+    let (read, rest): (Account, _) = postcard::take_from_bytes(&padded).unwrap();
+    assert_eq!((read.attempts, read.remaining, rest.len()), (128, 5, 0));
 }
 
 #[test]
