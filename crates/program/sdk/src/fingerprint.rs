@@ -88,10 +88,20 @@ impl Fingerprinter {
 
     /// Adds what `file` has from where this has come to, up to `end`.
     pub fn read_on(&mut self, file: &File, end: u64) -> io::Result<()> {
+        self.read_on_with(file, end, |into, offset| file.read_at(into, offset))
+    }
+
+    /// The same, with another way to read the file.
+    pub fn read_on_with(
+        &mut self,
+        file: &File,
+        end: u64,
+        mut read_at: impl FnMut(&mut [u8], u64) -> io::Result<usize>,
+    ) -> io::Result<()> {
         let mut buffer = vec![0; end.saturating_sub(self.length()).min(64 << 10) as usize];
         while self.length() < end {
             let wanted = buffer.len().min((end - self.length()) as usize);
-            match file.read_at(&mut buffer[..wanted], self.length()) {
+            match read_at(&mut buffer[..wanted], self.length()) {
                 Ok(0) => break,
                 Ok(count) => self.add(&buffer[..count]),
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}

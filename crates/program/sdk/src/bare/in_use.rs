@@ -114,7 +114,11 @@ impl InUse {
         file: &File,
     ) -> io::Result<()> {
         self.check_no_failure()?;
-        if self.bytes.seems_intact(dir, tag, file)? { Ok(()) } else { Err(overwritten(&self.name)) }
+        if self.bytes.seems_intact(dir, tag, (&self.name, file))? {
+            Ok(())
+        } else {
+            Err(overwritten(&self.name))
+        }
     }
 
     fn check_no_failure(&self) -> io::Result<()> {

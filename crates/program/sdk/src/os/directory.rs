@@ -9,6 +9,7 @@ use super::needed::{NeededFiles, Rereading, check_whole};
 use super::notice::LockNotice;
 use super::reserve::ReserveFile;
 use super::segment_files::SegmentFiles;
+use super::stored::CachedPages;
 use crate::disk::{KEPT_FOR_DELETIONS, ROOM_PATIENCE, is_full, is_shortage, lacks_a_descriptor};
 use crate::{BootFiles, DiskOp, DiskReply, DiskResult, FileKind, FileName, News};
 use std::fs::File;
@@ -40,6 +41,8 @@ pub struct Directory {
     last_removal: Mutex<Option<Instant>>,
     report: Mutex<DamageReport>,
     has_shrunk: AtomicBool,
+    /// The last listing found that another instance writes here. Its cache is worth keeping.
+    has_a_writer: AtomicBool,
     /// Most volumes never need it.
     segments: OnceLock<Box<SegmentFiles>>,
 }
@@ -60,6 +63,7 @@ impl Directory {
             last_removal,
             report,
             has_shrunk: AtomicBool::new(false),
+            has_a_writer: AtomicBool::new(false),
             segments,
         }
     }
@@ -84,7 +88,9 @@ impl Directory {
                 return appended.map_err(about(file));
             }
             DiskOp::CheckSegments { segments, depth } => {
-                return self.segments().hashes.check(&self.dir, &segments, depth);
+                let has_a_writer = self.has_a_writer.load(Ordering::Relaxed);
+                let pages = if has_a_writer { CachedPages::Keep } else { CachedPages::Drop };
+                return self.segments().hashes.check(&self.dir, &segments, (depth, pages));
             }
             DiskOp::Append { file, offset, bytes, .. } if file.kind == FileKind::Checkpoint => {
                 if offset == 0 && !self.report().is_worth_trying(|| self.room()) {
@@ -128,7 +134,10 @@ impl Directory {
             DiskOp::Check { is_thorough } => {
                 let checked = self.needed().check(&self.dir);
                 let rereadings = self.needed().rereadings(is_thorough);
-                let reread = || rereadings.into_iter().try_for_each(Rereading::check);
+                let check = |it: Rereading| {
+                    if is_thorough { it.check_on_disk(&self.dir) } else { it.check() }
+                };
+                let reread = || rereadings.into_iter().try_for_each(check);
                 return self.judge(checked.and_then(|()| reread()));
             }
             DiskOp::StartAfresh => {
@@ -151,6 +160,7 @@ impl Directory {
         } else if matches!(news, News::Claimed { .. }) {
             // After a recovery no sync follows the listing.
             *self.held() = None;
+            self.has_a_writer.store(false, Ordering::Relaxed);
         } else if matches!(news, News::Reserve(_)) || self.segments.get().is_some() {
             self.segments().note(news);
         }
@@ -304,6 +314,7 @@ impl Directory {
         let is_booting = self.slot(FileKind::Log).is_none();
         let newest_log = files.iter().filter(|it| is_booting && it.kind == FileKind::Log).max();
         let writer = newest_log.and_then(|log| LockNotice::read(&self.dir, &log.to_string()));
+        self.has_a_writer.store(writer.is_some(), Ordering::Relaxed);
         let mut held = self.held();
         let is_contested = held.is_some();
         let held = held.insert(HeldFiles::default());
@@ -445,7 +456,7 @@ impl Directory {
         let (files, reply) = match found.clone().sync() {
             Ok(synced) if synced.is_settled() => (synced, DiskReply::Done),
             Ok(synced) => (synced, DiskReply::Doubted),
-            Err(error) if error.kind() == CHANGED => (found.unsynced(), DiskReply::Changed),
+            Err(error) if error.kind() == CHANGED => (found.unproven(), DiskReply::Changed),
             Err(error) => return Err(error),
         };
         *self.inherited() = Some(files);

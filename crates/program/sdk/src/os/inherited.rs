@@ -1,11 +1,10 @@
 //! Makes the files that a boot found durable, before any write rests on them.
 //!
-//! They may be a copy that was never synced. If its writeback fails, Linux reports that once and
-//! goes on serving the pages from its cache, so the next launch's sync would succeed and prove
-//! nothing. So no launch syncs them without first making a *marker* file, which it removes if it
-//! succeeds. While another launch's marker is there the files are in doubt, whether that launch is
-//! dead, paused or running, and they are written afresh. A marker need not be durable, since a power
-//! cut empties the cache too.
+//! They may be a copy that was never synced, so each is [read back from the disk](super::stored). If the disk
+//! lacks what the cache has, the files are *in doubt*, and are written afresh from the cache. A launch syncs under
+//! a *marker* file, which it removes if all is well. While another launch's marker is there the files are in doubt
+//! too, so that no check drops the pages that can repair them. A marker is only that hint: nothing is unsafe
+//! without it.
 //!
 //! The cache may drop those pages at any time, and a read then gives what the disk holds. So a file
 //! that is synced or copied after the boot has read it must match the fingerprint of that read.
@@ -15,8 +14,9 @@
 //! the claim is then still there. The successor lists those markers too. It removes them, and then
 //! every copy, so whichever step the old launch has reached, its rename cannot happen any more.
 
-use super::maker::fixed_length;
+use super::maker::{fixed_length, is_held_by_its_maker};
 use super::padding::extents;
+use super::stored::{CachedPages, StoredFile};
 use crate::Fingerprint;
 use crate::disk::lacks_a_descriptor;
 use crate::format::bare_name::strip_tagged_suffix;
@@ -32,6 +32,8 @@ const MARKER: &str = "syncing";
 const COPY: &str = "copying";
 /// The error of a file that does not match its fingerprint. No system call fails with it.
 pub(super) const CHANGED: ErrorKind = ErrorKind::InvalidData;
+
+const HAVE_FINGERPRINTS: &str = "files in doubt have their fingerprints";
 
 /// One marker is as good as many, so launches that keep failing stop adding theirs.
 const MAX_MARKERS: usize = 8;
@@ -51,9 +53,7 @@ pub(crate) struct InheritedFiles {
     tag: String,
     /// Those of other launches, whose syncs failed, were cut short or were still running.
     markers: Vec<String>,
-    /// The sync is put off until after the claim, as when there was no room for a marker.
-    needs_sync: bool,
-    /// Another launch may yet replace a file.
+    /// They have been in doubt, so another launch may yet replace one.
     is_contested: bool,
 }
 
@@ -64,9 +64,9 @@ impl InheritedFiles {
         tag: &str,
         files: impl Iterator<Item = (String, Option<Fingerprint>)>,
     ) -> io::Result<Self> {
-        let (markers, needs_sync, is_contested) = Default::default();
+        let (markers, is_contested) = Default::default();
         let (dir, files, tag) = (dir.clone(), files.collect(), tag.into());
-        Self { dir, files, tag, markers, needs_sync, is_contested }.with_other_launches()
+        Self { dir, files, tag, markers, is_contested }.with_other_launches()
     }
 
     fn with_other_launches(mut self) -> io::Result<Self> {
@@ -91,19 +91,18 @@ impl InheritedFiles {
     /// Call it once the program has read them, since they may be a copy that was still growing.
     pub fn sync_again(self) -> io::Result<Self> {
         let names = self.files.iter().map(|(name, _)| (name.clone(), None));
-        let mut again = Self::find(&self.dir, &self.tag, names)?.sync()?;
+        let sync = |_: &str, _, file: &File| file.sync_data().map(|()| true);
+        let mut again = Self::find(&self.dir, &self.tag, names)?.sync_with(sync)?;
         again.is_contested |= self.is_contested;
         Self { files: self.files, ..again }.fingerprinted()
     }
 
-    /// Gives each file that lacks one its fingerprint, if they may have to be read again. It leaves
-    /// out what an older instance may still change.
+    /// Gives each file that lacks one its fingerprint, if they may have to be read again.
     fn fingerprinted(mut self) -> io::Result<Self> {
         if !self.is_settled() {
             let mut files = Vec::new();
             self.for_each_file(|name, read, file| {
-                let data = || Fingerprint::of_start(file, fixed_length(file)?);
-                files.push((name.to_owned(), Some(read.map_or_else(data, Ok)?)));
+                files.push((name.to_owned(), Some(read.map_or_else(|| data_of(file), Ok)?)));
                 Ok(())
             })?;
             self.files = files;
@@ -113,40 +112,67 @@ impl InheritedFiles {
 
     /// Syncs those of the files that exist, and the directory. Call it just before the claim: others
     /// may write to the files, so an earlier sync says nothing of them now.
-    pub fn sync(mut self) -> io::Result<Self> {
+    pub fn sync(self) -> io::Result<Self> {
+        self.sync_with(|name, read, file| self.is_stored(name, read, file))
+    }
+
+    /// `is_stored` syncs one file, and returns false if the disk lacks what the cache has.
+    fn sync_with(
+        &self,
+        is_stored: impl Fn(&str, Option<Fingerprint>, &File) -> io::Result<bool>,
+    ) -> io::Result<Self> {
         if self.files.is_empty() {
-            return Ok(self);
+            return Ok(self.clone());
         }
-        match (self.markers.len() < MAX_MARKERS).then(|| create(&self.dir, &self.tag, MARKER)) {
-            Some(Ok((marker, _))) => self.sync_under(&marker)?,
-            _ => self.needs_sync = true,
+        let may_mark = self.markers.len() < MAX_MARKERS;
+        let marker = may_mark.then(|| create(&self.dir, &self.tag, MARKER).map(|it| it.0));
+        let (directory, mut are_stored) = (self.dir.prepare_sync()?, true);
+        let synced = self.for_each_file(|name, read, file| {
+            is_stored(name, read, file).map(|it| are_stored &= it)
+        });
+        let synced = synced.and_then(|()| directory.sync());
+        let is_sound = are_stored && synced.as_ref().err().is_none_or(|it| it.kind() == CHANGED);
+        match marker {
+            Some(Ok(marker)) if is_sound => self.dir.remove_if_present(&marker)?,
+            // No file can be replaced without one.
+            Some(Err(error)) if !are_stored => return Err(error),
+            _ => {}
         }
+        synced?;
         #[cfg(test)]
         AFTER_SYNC.take().into_iter().for_each(|hook| hook());
-        self.with_other_launches()
+        let mut synced = self.clone().with_other_launches()?;
+        synced.is_contested |= !are_stored;
+        Ok(synced)
     }
 
-    pub fn unsynced(self) -> Self {
-        Self { needs_sync: true, ..self }
+    /// Files that are in doubt are left for [`Self::settle`] to write afresh or to read back.
+    fn is_stored(&self, name: &str, read: Option<Fingerprint>, file: &File) -> io::Result<bool> {
+        let check_the_cache =
+            |read: Fingerprint| check_same(read, Fingerprint::of_start(file, read.length())?);
+        let content = match read {
+            _ if !self.markers.is_empty() => None,
+            // Such a file is no copy, and its maker has synced all of it that any head names.
+            None if is_held_by_its_maker(file) => None,
+            None => Some(data_of(file)?),
+            read => read,
+        };
+        let is_stored = match content {
+            Some(it) => StoredFile::sync(&self.dir, name, file, CachedPages::Drop)?.starts_with(it),
+            None => file.sync_data().map(|()| true)?,
+        };
+        read.filter(|_| !is_stored || content.is_none()).map_or(Ok(()), check_the_cache)?;
+        Ok(is_stored)
     }
 
-    /// Linux forgets an error that it has not reported when it drops a file from its cache. The
-    /// pages have gone then too, so any read after the sync shows it.
-    fn sync_under(&self, marker: &str) -> io::Result<()> {
-        let directory = self.dir.prepare_sync()?;
-        self.for_each_file(|_, _, file| file.sync_data())?;
-        directory.sync()?;
-        self.dir.remove_if_present(marker)?;
-        self.for_each_file(|_, read, file| {
-            read.map_or(Ok(()), |read| {
-                check_same(read, Fingerprint::of_start(file, read.length())?)
-            })
-        })
+    /// For after a sync that has failed, so that no write can rest on the files as they are.
+    pub fn unproven(self) -> Self {
+        Self { is_contested: true, ..self }
     }
 
     /// Whether [`Self::settle`] has nothing to do.
     pub fn is_settled(&self) -> bool {
-        !self.is_contested && !self.needs_sync
+        !self.is_contested
     }
 
     /// Returns once the files are durable, and no earlier launch can replace one. If any may have
@@ -155,19 +181,17 @@ impl InheritedFiles {
     /// Call it only after the claim, since a live owner may be appending to them. If it fails, it
     /// may be called again.
     pub fn settle(&self, mut found: impl FnMut(&str, &File) -> io::Result<()>) -> io::Result<()> {
-        let is_written = self.is_contested && self.resolve_doubt()?;
-        if self.needs_sync && !is_written {
-            self.sync_under(&create(&self.dir, &self.tag, MARKER)?.0)?;
-            // A marker that came after the claim gives no right to replace a file.
-            if !self.list(MARKER)?.is_empty() {
-                return Err(io::Error::other("another launch has not finished syncing the files"));
+        if self.is_settled() {
+            return Ok(());
+        }
+        let is_written = self.resolve_doubt()?;
+        self.for_each_file(|name, read, file| {
+            let stored = || StoredFile::sync(&self.dir, name, file, CachedPages::Drop);
+            if !is_written && !stored()?.starts_with(read.expect(HAVE_FINGERPRINTS)) {
+                return Err(changed());
             }
-        }
-        if self.is_contested {
-            self.for_each_file(|name, _, file| found(name, file))
-        } else {
-            Ok(())
-        }
+            found(name, file)
+        })
     }
 
     /// Visits those of the files that exist.
@@ -182,7 +206,7 @@ impl InheritedFiles {
     }
 
     /// Returns whether this launch wrote every file afresh. If not, the markers are gone all the
-    /// same: their syncs have succeeded, or another launch has written the files.
+    /// same, which proves nothing: anyone may have removed them.
     fn resolve_doubt(&self) -> io::Result<bool> {
         // Those that a crash left would take the room that the new ones need.
         self.remove_all(&self.list(COPY)?)?;
@@ -190,7 +214,7 @@ impl InheritedFiles {
         let mut written = 0;
         while written < self.files.len() && self.is_in_doubt()? {
             let (name, read) = &self.files[written];
-            let read = read.expect("files in doubt have their fingerprints");
+            let read = read.expect(HAVE_FINGERPRINTS);
             written += usize::from(self.write_afresh(name, read).map_err(about(name))?);
         }
         directory.sync()?;
@@ -261,12 +285,22 @@ fn create(dir: &Dir, tag: &str, kind: &str) -> io::Result<(String, File)> {
 
 /// For a file that another may have written to since the claim. A busy server may have no descriptor for
 /// a marker, and must go on all the same.
-pub(crate) fn sync_rewritten(dir: &Dir, tag: &str, file: &File) -> io::Result<()> {
+pub(super) fn sync_rewritten<'a>(
+    dir: &Dir,
+    tag: &str,
+    (name, file): (&str, &'a File),
+) -> io::Result<StoredFile<'a>> {
     let mark = || create(dir, tag, MARKER).map(|(marker, _)| marker);
+    let sync = || StoredFile::sync(dir, name, file, CachedPages::Drop);
     match mark() {
-        Ok(marker) => file.sync_data().and_then(|()| dir.remove_if_present(&marker)),
-        Err(_) => file.sync_data().inspect_err(|_| drop(mark())),
+        Ok(marker) => sync().and_then(|stored| dir.remove_if_present(&marker).map(|()| stored)),
+        Err(_) => sync().inspect_err(|_| drop(mark())),
     }
+}
+
+/// It leaves out what an older instance may still change.
+fn data_of(file: &File) -> io::Result<Fingerprint> {
+    Fingerprint::of_start(file, fixed_length(file)?)
 }
 
 /// It changes no byte, so a launch that has been fenced can do no harm with it.
@@ -285,8 +319,12 @@ fn write_in_place(file: &File, read: Fingerprint) -> io::Result<()> {
 }
 
 fn check_same(at_boot: Fingerprint, now: Fingerprint) -> io::Result<()> {
+    if now == at_boot { Ok(()) } else { Err(changed()) }
+}
+
+fn changed() -> io::Error {
     let why = "the file no longer holds what the boot read; if it is a copy, copy it again";
-    if now == at_boot { Ok(()) } else { Err(io::Error::new(CHANGED, why)) }
+    io::Error::new(CHANGED, why)
 }
 
 pub(super) fn about(file: impl std::fmt::Display) -> impl Fn(io::Error) -> io::Error {

@@ -23,6 +23,7 @@ mod segment_hashes;
 mod settings;
 mod stamps;
 mod store_sockets;
+mod stored;
 mod synced;
 mod tcp_link;
 mod tcp_stores;

@@ -5,6 +5,7 @@
 
 use super::former::{FormerFile, whole_header_of};
 use super::inherited::STORE;
+use super::stored::{CachedPages, StoredFile};
 use super::synced::{SyncedBytes, starts_with};
 use crate::{BootFiles, FileKind, FileName, Fingerprint};
 use std::fs::File;
@@ -50,8 +51,8 @@ impl NeededFiles {
 
     /// Call it before this instance changes the file, and [`Self::end_change`] right after.
     pub fn begin_change(&mut self, dir: &Dir, name: FileName) -> io::Result<()> {
-        let Some(held) = self.held(name) else { return Ok(()) };
-        intact_if(held.synced.seems_intact(dir, STORE, &held.file)?, name)?;
+        let Some(Needed { held: Some(held), text, .. }) = self.named(name) else { return Ok(()) };
+        intact_if(held.synced.seems_intact(dir, STORE, (text, &held.file))?, name)?;
         held.synced.begin_change();
         Ok(())
     }
@@ -158,7 +159,7 @@ impl Needed {
     fn check(&mut self, dir: &Dir) -> io::Result<()> {
         let held = self.held.as_mut().ok_or_else(|| damage(self.name, "deleted"))?;
         dir.check_holds(&self.text, held.id, held.synced.content().length())?;
-        intact_if(held.synced.seems_intact(dir, STORE, &held.file)?, self.name)
+        intact_if(held.synced.seems_intact(dir, STORE, (&self.text, &held.file))?, self.name)
     }
 }
 
@@ -172,6 +173,12 @@ impl HeldFile {
 impl Rereading {
     pub fn check(self) -> io::Result<()> {
         check_whole(self.0, &self.1, self.2)
+    }
+
+    /// The next boot will read the disk, and not the cache.
+    pub fn check_on_disk(self, dir: &Dir) -> io::Result<()> {
+        let stored = StoredFile::sync(dir, &self.0.to_string(), &self.1, CachedPages::Keep)?;
+        intact_if(stored.starts_with(self.2), self.0)
     }
 }
 

@@ -1,13 +1,13 @@
 //! Checks segments against an inventory, on several threads, and remembers which it has hashed.
 
+use super::stored::{CachedPages, StoredFile};
 use crate::disk::{SegmentDepth, SegmentFault, is_shortage};
 use crate::signals::with_signals_blocked;
 use crate::{DiskReply, DiskResult, FileName};
-use rustix::fs::{Advice, fadvise};
 use std::collections::HashMap;
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -16,7 +16,6 @@ use tallyguard_layout::Listed;
 
 /// A core hashes over 2 GB a second. The others keep the disk's queue full.
 const THREADS: usize = 8;
-const READ_BYTES: usize = 512 << 10;
 /// After this it begins no further file, and answers. A boot that hears nothing from its disk times out.
 const LONGEST_TURN: Duration = Duration::from_millis(500);
 
@@ -42,7 +41,12 @@ pub(super) struct SegmentHashes(Mutex<HashMap<FileName, SeenSegment>>);
 type SegmentVerdict = io::Result<Option<SegmentFault>>;
 
 impl SegmentHashes {
-    pub fn check(&self, dir: &Dir, segments: &[Listed], depth: SegmentDepth) -> DiskResult {
+    pub fn check(
+        &self,
+        dir: &Dir,
+        segments: &[Listed],
+        (depth, pages): (SegmentDepth, CachedPages),
+    ) -> DiskResult {
         let (mut faults, mut unknown) = (Vec::new(), Vec::new());
         for listed in segments {
             match self.recall(dir, listed, depth)? {
@@ -56,7 +60,9 @@ impl SegmentHashes {
                 let is_in_time = depth == SegmentDepth::Rehash || start.elapsed() < LONGEST_TURN;
                 is_in_time.then(|| unknown.get(next.fetch_add(1, Ordering::Relaxed)))?
             });
-            Vec::from_iter(taken.map(|listed| (listed.file, self.examine(dir, listed, depth))))
+            Vec::from_iter(
+                taken.map(|listed| (listed.file, self.examine(dir, listed, depth, pages))),
+            )
         };
         let verdicts = std::thread::scope(|scope| {
             let spawn =
@@ -112,19 +118,28 @@ impl SegmentHashes {
         Ok(matches.filter(|_| is_unchanged).map(|it| (!it).then_some(SegmentFault::Damaged)))
     }
 
-    fn examine(&self, dir: &Dir, listed: &Listed, depth: SegmentDepth) -> SegmentVerdict {
-        let Some(file) = dir.open_if_regular(&listed.file.to_string())? else {
+    fn examine(
+        &self,
+        dir: &Dir,
+        listed: &Listed,
+        depth: SegmentDepth,
+        pages: CachedPages,
+    ) -> SegmentVerdict {
+        let name = listed.file.to_string();
+        let Some(file) = dir.open_if_regular(&name)? else {
             return Ok(Some(SegmentFault::Missing));
         };
         let stamp = SegmentStamp::of(&file)?;
         if stamp.length < listed.length {
             return Ok(Some(SegmentFault::CutShort));
         }
-        // It may be a copy that was never synced. If this fails, the cache has bytes that the disk lacks,
-        // and a second sync would succeed. So the next launch is made to read the disk itself.
-        file.sync_data().inspect_err(|_| _ = fadvise(&file, 0, None, Advice::DontNeed))?;
-        let matches =
-            (depth != SegmentDepth::Length).then(|| has_hash(&file, listed)).transpose()?;
+        let matches = match depth {
+            SegmentDepth::Length => file.sync_data().map(|()| None)?,
+            _ => Some(is_listed(
+                StoredFile::sync(dir, &name, &file, pages)?.hash(listed.length),
+                listed,
+            )?),
+        };
         self.seen().insert(listed.file, SeenSegment { stamp, matches });
         Ok((matches == Some(false)).then_some(SegmentFault::Damaged))
     }
@@ -141,17 +156,15 @@ impl SegmentStamp {
     }
 }
 
-/// Whether the file starts with the listed bytes. A sector that cannot be read is damage too.
+/// The same as [`SegmentHashes::check`], for a file that this instance has just written and synced.
 pub(super) fn has_hash(file: &File, listed: &Listed) -> io::Result<bool> {
-    let mut buffer = vec![0; READ_BYTES.min(listed.length as usize)];
-    let mut hasher = blake3::Hasher::new();
-    for offset in (0..listed.length).step_by(READ_BYTES) {
-        let piece = &mut buffer[..READ_BYTES.min((listed.length - offset) as usize)];
-        match file.read_exact_at(piece, offset) {
-            Ok(()) => hasher.update(piece),
-            Err(error) if is_shortage(&error) => return Err(error),
-            Err(_) => return Ok(false),
-        };
+    is_listed(StoredFile::own(file).hash(listed.length), listed)
+}
+
+/// A sector that cannot be read is damage too.
+fn is_listed(hash: io::Result<blake3::Hash>, listed: &Listed) -> io::Result<bool> {
+    match hash {
+        Err(error) if is_shortage(&error) => Err(error),
+        hash => Ok(hash.is_ok_and(|it| it == listed.hash.0)),
     }
-    Ok(hasher.finalize() == listed.hash.0)
 }

@@ -44,15 +44,19 @@ impl SyncedBytes {
         change_time(file).map(|now| self.changed = Some(now))
     }
 
-    /// A file that another may have written to is synced under a marker with `tag`, and read through.
-    pub fn seems_intact(&mut self, dir: &Dir, tag: &str, file: &File) -> io::Result<bool> {
+    /// A file that another may have written to is synced under a marker with `tag`, and read back from the disk.
+    pub fn seems_intact(
+        &mut self,
+        dir: &Dir,
+        tag: &str,
+        (name, file): (&str, &File),
+    ) -> io::Result<bool> {
         if !self.has_its_tail(file) {
             return Ok(false);
         }
         let now = change_time(file)?;
         if self.changed.is_some_and(|before| before != now) {
-            sync_rewritten(dir, tag, file)?;
-            if !starts_with(file, self.content) {
+            if !sync_rewritten(dir, tag, (name, file))?.starts_with(self.content) {
                 return Ok(false);
             }
             self.changed = Some(now);
