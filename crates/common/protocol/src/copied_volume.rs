@@ -2,7 +2,7 @@
 
 use crate::authority::Authority;
 use crate::cell::CellRef;
-use crate::group::{COPIES, Copies, GroupId, StoreGroup};
+use crate::group::{COPIES, Copies, GroupId, SignedGroup, StoreGroup};
 use crate::ids::{Lineage, PublicKey, VolumeId};
 use crate::manifest::{Program, SignedManifest};
 use crate::signed::Untrusted;
@@ -72,6 +72,10 @@ impl CopiedVolume {
 
     pub fn group_id(&self) -> GroupId {
         self.group_id
+    }
+
+    pub fn signed_group(&self) -> SignedGroup {
+        SignedGroup { id: self.group_id, signer_floor: self.copies().store_floors.signer_serial }
     }
 
     pub fn space(&self) -> u64 {

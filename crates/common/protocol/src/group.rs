@@ -4,6 +4,7 @@
 //! listens, but never who is one: any two hostile hosts could otherwise take a volume and destroy it.
 
 use crate::ids::{Hash, MAX_ZONE_NAME, PublicKey, VolumeId};
+use crate::planted::Bug;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -136,21 +137,52 @@ impl StoreGroup {
     }
 }
 
-/// A signed list of stores. A later one compares greater.
+/// A signed list of stores, as a head names it. Only [`SignedGroup::may_replace`] says which of two is the later.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct GroupId {
     /// Of the key that signed the list.
     pub signer_serial: u32,
-    /// Orders the lists of one key.
+    /// Higher in each list that the operator plans.
     pub number: u32,
     /// Of the list.
     pub hash: Hash,
 }
 
 impl GroupId {
+    /// What a launch with this group records in a volume whose head names `head`. An older key's manifest for the
+    /// same stores must not let in what the newer key has shut out.
+    pub fn recorded_after(self, head: Option<Self>) -> Self {
+        let same =
+            head.filter(|it| it.hash == self.hash && !Bug::OlderKeyLowersTheGroup.is_planted());
+        same.map_or(self, |head| head.max(self))
+    }
+}
+
+/// A group, as a manifest names it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct SignedGroup {
+    pub id: GroupId,
+    /// When the manifest was signed, the keys with a lower serial were retired.
+    pub signer_floor: u32,
+}
+
+impl SignedGroup {
     /// Whether a launch with this group may own a volume whose head names `head`. A host can launch
     /// any manifest that was ever signed, and must not bring back stores that the operator dropped.
-    pub fn may_replace(self, head: Option<Self>) -> bool {
-        head.is_none_or(|head| self.hash == head.hash || self > head)
+    ///
+    /// A thief can sign the highest number. So a number counts for nothing once its key is retired, but only then.
+    pub fn may_replace(self, head: Option<GroupId>) -> bool {
+        let Some(head) = head else { return true };
+        self.id.hash == head.hash
+            || self.id.number > head.number && self.id.signer_serial >= head.signer_serial
+            || self.lowest_live_serial() > head.signer_serial
+    }
+
+    /// No key retires itself, or a newer one.
+    pub fn lowest_live_serial(self) -> u32 {
+        match Bug::NewerKeyOutranksTheGroup.is_planted() {
+            true => self.id.signer_serial,
+            false => self.signer_floor.min(self.id.signer_serial),
+        }
     }
 }

@@ -163,6 +163,8 @@ pub enum Bug {
     NewerKeyOutranksTheGroup,
     OlderKeyLowersTheGroup,
     StoreBelievesNames,
+    StoreLearnsOnlyFourGroups,
+    RevokedStoreCounts,
     BeatsOutrankALaterGroup,
     StoreLeavesWithoutTheHomes,
     StoreLeavesPastTheHead,

@@ -4,11 +4,12 @@
 use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use tallyguard_layout::GroupId;
 use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::copied_volume::CopiedVolume;
+use tallyguard_protocol::group::{GroupId, SignedGroup};
 use tallyguard_protocol::ids::PublicKey;
 use tallyguard_protocol::manifest::SignedManifest;
+use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::wire::Format;
 
 const LABEL: Format = Format::new("store label", 1);
@@ -53,44 +54,76 @@ impl KnownManifests {
             .is_some_and(|head| self.manifests.iter().any(|it| it.group_id().hash == head.hash))
     }
 
-    /// Whether a manifest with this group would be kept.
-    pub fn lacks(&self, group: GroupId) -> bool {
-        self.manifests.iter().all(|it| it.group_id().hash != group.hash)
-            && group.may_replace(self.settled)
+    /// Whether a manifest with this group might be kept. That depends on its floors, which an offer leaves out.
+    pub fn lacks(&self, id: GroupId) -> bool {
+        self.manifests.iter().all(|it| it.group_id().hash != id.hash)
+            && SignedGroup { id, signer_floor: u32::MAX }.may_replace(self.settled)
     }
 
-    /// Within one group, only a larger quota or the owner's own manifest replaces another.
-    pub fn add(&mut self, manifest: &Arc<CopiedVolume>, is_the_owners: bool) {
-        let group = manifest.group_id();
-        if self.lacks(group) {
-            if self.manifests.len() == MAX_GROUPS {
-                // Until a head has named one, any of them may be the true one.
-                let is_spare = |it: &Arc<CopiedVolume>| {
-                    self.settled.is_some_and(|head| it.group_id().hash != head.hash)
-                };
-                let Some(at) = self.manifests.iter().rposition(is_spare) else { return };
-                self.manifests.remove(at);
+    fn is_live(&self, manifest: &CopiedVolume) -> bool {
+        manifest.signed_group().may_replace(self.settled)
+    }
+
+    /// Any group that could follow the head's is kept, at another's cost if need be. Within one group, only
+    /// a larger quota or the owner's own manifest replaces another that could.
+    pub fn add(&mut self, manifest: &Arc<CopiedVolume>, is_the_owners: bool, has_files: bool) {
+        let is_same = |it: &Arc<CopiedVolume>| it.group_id().hash == manifest.group_id().hash;
+        match self.manifests.iter().position(is_same) {
+            Some(at) => {
+                let old = &self.manifests[at];
+                let is_better =
+                    (self.is_live(manifest), manifest.space()) > (self.is_live(old), old.space());
+                if is_the_owners || is_better {
+                    self.manifests[at] = manifest.clone();
+                }
             }
-            self.manifests.push(manifest.clone());
-        } else if let Some(old) =
-            self.manifests.iter_mut().find(|it| it.group_id().hash == group.hash)
-            && (is_the_owners || manifest.space() > old.space())
-        {
-            *old = manifest.clone();
+            None if !self.is_live(manifest) => {}
+            None if self.manifests.len() < MAX_GROUPS => self.manifests.push(manifest.clone()),
+            None if self.settled.is_none() && Bug::StoreLearnsOnlyFourGroups.is_planted() => {}
+            None => {
+                let at = if has_files { self.latest_unnamed() } else { 0 };
+                self.manifests[at] = manifest.clone();
+            }
         }
-        self.manifests.sort_by_key(|it| it.group_id());
+        self.sort();
         self.forget_old_groups();
+    }
+
+    /// A store with files can best do without this one, since [`Self::trusts_the_homes`] rests on the earlier ones.
+    fn latest_unnamed(&self) -> usize {
+        let is_named = |it: &Arc<CopiedVolume>| {
+            self.settled.is_some_and(|head| it.group_id().hash == head.hash)
+        };
+        self.manifests.iter().rposition(|it| !is_named(it)).expect("a head names only one")
+    }
+
+    /// The last is the one that the volume is to have.
+    fn sort(&mut self) {
+        let floor = self.manifests.iter().map(|it| it.signed_group().lowest_live_serial()).max();
+        let settled = self.settled;
+        self.manifests.sort_by_key(|it| {
+            let (group, id) = (it.signed_group(), it.group_id());
+            (group.may_replace(settled), Some(id.signer_serial) >= floor, id.number, id)
+        });
     }
 
     /// Takes the group of a head. It says whether that has made it forget a manifest.
     pub fn settle(&mut self, group: Option<GroupId>) -> bool {
-        std::mem::replace(&mut self.settled, group) != group && self.forget_old_groups()
+        if std::mem::replace(&mut self.settled, group) == group {
+            return false;
+        }
+        self.sort();
+        self.forget_old_groups()
     }
 
-    /// Forgets the groups that can never follow the head's, unless only they say why this store has the volume.
     fn forget_old_groups(&mut self) -> bool {
-        let (count, settled) = (self.manifests.len(), self.settled);
-        let is_live = |it: &Arc<CopiedVolume>| it.group_id().may_replace(settled);
+        self.forget_groups_before(self.settled)
+    }
+
+    /// Forgets the groups that can never follow this one, unless only they say why this store has the volume.
+    pub fn forget_groups_before(&mut self, group: Option<GroupId>) -> bool {
+        let count = self.manifests.len();
+        let is_live = |it: &Arc<CopiedVolume>| it.signed_group().may_replace(group);
         if self.manifests.iter().any(|it| is_live(it) && it.group().zone_of(self.machine).is_some())
         {
             self.manifests.retain(is_live);

@@ -8,6 +8,7 @@ use std::io;
 use std::time::Duration;
 use tallyguard_layout::Listed;
 pub use tallyguard_layout::{FileKind, FileName, GroupId};
+pub use tallyguard_protocol::group::SignedGroup;
 use tallyguard_protocol::ids::{Digest, Hash};
 
 /// The last bytes of a disk. On a small disk it is an eighth.

@@ -79,6 +79,7 @@ mod wiped;
 pub use attest::{Attestation, BadAttestation, Expected, ExpectedCell, Position, Proof};
 pub use disk::{
     BootFiles, DiskOp, DiskReply, DiskResult, Ends, FileKind, FileName, GroupId, Lane, News,
+    SignedGroup,
 };
 pub use disk::{SegmentDepth, SegmentFault};
 pub use driver::{Completion, Disk, Inbox, Link};

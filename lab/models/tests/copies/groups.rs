@@ -2,7 +2,7 @@
 //!
 //! Group `g` has the new host in each zone below `g`, and the old one in the others. Any manifest that was ever
 //! signed may be launched at any time. A host that has been let go gives any receipt and keeps nothing, and so
-//! do the hosts of one hostile zone.
+//! do the hosts of one hostile zone. Each group may have been signed with an older key, and with a newer one.
 
 use Bug::*;
 use tallyguard_models::{Model, NOBODY, Outcome, STUCK, Step, breaks, search, step};
@@ -16,6 +16,9 @@ enum Bug {
     /// They take it to have left if it has never been written.
     EmptyCountsAsMoved,
     OlderGroupMayClaim,
+    NewerKeyOutranksTheGroup,
+    /// A launch records its own key, though the head names a newer one for the same group.
+    OlderKeyLowersTheGroup,
     /// A launch writes the first record only for its program.
     EmptyVolumeNamesNoGroup,
 }
@@ -30,8 +33,11 @@ struct Drain {
     let_go: u8,
     /// The group that the head names. None while the volume is empty.
     head: Option<u8>,
-    /// The group of the owner's manifest.
-    owner: Option<u8>,
+    heads_key: u8,
+    /// The group of the owner's manifest, and the key that it records.
+    owner: Option<(u8, u8)>,
+    /// The manifests with the newer key say that the older one is retired. They were signed once the head named the newer.
+    has_a_floor: bool,
     /// The hosts that have the head, as bits. Those of zone `z` are `z`, which is old, and `z + 3`.
     holders: u8,
     hostile: Option<u8>,
@@ -77,6 +83,9 @@ impl Drain {
         step(out, self, (NOBODY, "the operator signs for group", self.planned), |it| {
             it.signed = it.planned
         });
+        if self.heads_key == 1 {
+            step(out, self, (NOBODY, "the operator retires key", 0), |it| it.has_a_floor = true);
+        }
         if self.has_moved() && self.has_three_copies() {
             step(out, self, (NOBODY, "the operator lets go of hosts", self.planned), |it| {
                 it.let_go = it.planned
@@ -85,15 +94,21 @@ impl Drain {
     }
 
     fn launches_act(&self, out: &mut Vec<(Step, Self)>) {
-        for group in 0..=self.signed {
-            let may_replace = Some(group) >= self.head || self.has(OlderGroupMayClaim);
+        for (group, key) in (0..=self.signed).flat_map(|group| [(group, 0), (group, 1)]) {
+            let is_the_heads = self.head == Some(group);
+            let may_replace = is_the_heads
+                || Some(group) > self.head && key >= self.heads_key
+                || key > self.heads_key && (self.has_a_floor || self.has(NewerKeyOutranksTheGroup))
+                || self.has(OlderGroupMayClaim);
+            let keeps_the_key = is_the_heads && !self.has(OlderKeyLowersTheGroup);
             if may_replace && (0..3).filter(|&zone| self.vouches(host(group, zone))).count() >= 2 {
                 step(out, self, (NOBODY, "a launch claims with group", group), |it| {
-                    it.owner = Some(group)
+                    it.owner =
+                        Some((group, key.max(if keeps_the_key { self.heads_key } else { 0 })))
                 });
             }
         }
-        let Some(group) = self.owner else { return };
+        let Some((group, key)) = self.owner else { return };
         let owes_its_group =
             self.head != Some(group) && !(self.head.is_none() && self.has(EmptyVolumeNamesNoGroup));
         for left_out in (0..3).filter(|_| self.program_writes || owes_its_group) {
@@ -101,6 +116,7 @@ impl Drain {
             if givers().all(|it| self.vouches(it)) {
                 step(out, self, (NOBODY, "a write is acked without zone", left_out), |it| {
                     (it.head, it.holders) = (Some(group), givers().map(|it| 1 << it).sum());
+                    it.heads_key = key;
                 });
             }
         }
@@ -143,7 +159,13 @@ fn a_drain_ends_and_loses_nothing_whether_or_not_the_program_writes() {
 
 #[test]
 fn each_rule_is_needed() {
-    for bug in [SignedCountsAsMoved, EmptyCountsAsMoved, OlderGroupMayClaim] {
+    for bug in [
+        SignedCountsAsMoved,
+        EmptyCountsAsMoved,
+        OlderGroupMayClaim,
+        NewerKeyOutranksTheGroup,
+        OlderKeyLowersTheGroup,
+    ] {
         breaks(run(true, Some(bug)), LOST, "the operator lets go of hosts");
     }
     run(false, Some(EmptyVolumeNamesNoGroup)).expect(Some(STUCK));

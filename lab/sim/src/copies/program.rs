@@ -57,7 +57,7 @@ impl CopiesWorld {
             cell: self.volume.cell(),
             entropy: keys::secret(&id),
             purpose,
-            group: Some(self.volume.group_id()),
+            group: Some(self.volume.signed_group()),
             checks_later: false,
         };
         let instance = Instance::new(launch, self.plan.options);

@@ -11,8 +11,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 use std::time::Duration;
 use tallyguard_check::Call;
+use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::cell::CellRef;
 use tallyguard_protocol::copied_volume::CopiedVolume;
+use tallyguard_protocol::group::{Copies, StoreFloors};
 use tallyguard_protocol::ids::{CellId, PublicKey, Route};
 use tallyguard_protocol::testbed::Testbed;
 use tallyguard_sdk::{Options, SpillLimits};
@@ -111,10 +113,16 @@ fn volume_on(hosts: usize) -> CopiedVolume {
 
 /// The volume's manifest for the group with this number, on these hosts.
 pub fn signed_for(number: u32, hosts: &[u64]) -> CopiedVolume {
+    signed_by(&TESTBED.signer, 0, number, hosts)
+}
+
+/// The same by any key, at a time when the keys below `signer_floor` are retired.
+pub fn signed_by(signer: &Signer, signer_floor: u32, number: u32, hosts: &[u64]) -> CopiedVolume {
     let cell = CellRef { route: Route([1; 8]), id: CellId([1; 32]) };
     let manifest = Testbed::program_manifest(keys::rules(0, 3, 0).origin(), cell, "copied");
-    let group = TESTBED.group(number, hosts);
-    let signed = TESTBED.signer.sign(Testbed::with_copies(manifest, group, 1 << 30));
+    let store_floors = StoreFloors { security_version: 0, signer_serial: signer_floor };
+    let copies = Copies { group: TESTBED.group(number, hosts), space: 1 << 30, store_floors };
+    let signed = signer.sign(manifest.with_copies(Some(copies)));
     CopiedVolume::verify(&signed, &TESTBED.authority).expect("the testbed signed it")
 }
 

@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use tallyguard_protocol::copied_volume::CopiedVolume;
-use tallyguard_protocol::group::{BadGroup, GroupId, StoreFloors, StoreGroup};
+use tallyguard_protocol::group::{BadGroup, GroupId, SignedGroup, StoreFloors, StoreGroup};
 use tallyguard_protocol::ids::{PublicKey, VolumeId};
 use tallyguard_protocol::limits::Limits;
 use tallyguard_protocol::manifest::{Manifest, Role};
@@ -221,10 +221,16 @@ fn no_platform_launches_an_unsound_group() {
 fn only_the_same_stores_or_a_later_group_replace_a_heads_group() {
     let bed = Testbed::new(1);
     let (old, new) = (bed.group(1, &[0, 1, 2]), bed.group(2, &[0, 1, 5]));
-    let replaces = |launch: GroupId, head| launch.may_replace(Some(head));
+    let signed = |id: GroupId, signer_floor| SignedGroup { id, signer_floor };
+    let replaces = |launch, head| signed(launch, 0).may_replace(Some(head));
     assert!(replaces(new.id(1), old.id(1)) && !replaces(old.id(1), new.id(1)));
-    assert!(replaces(old.id(2), new.id(1)) && !replaces(new.id(1), old.id(2)));
-    assert!(replaces(old.id(1), old.id(2)) && old.id(1).may_replace(None));
+    assert!(!replaces(old.id(2), new.id(1)) && !replaces(new.id(1), old.id(2)));
+    assert!(replaces(old.id(1), old.id(2)) && signed(old.id(1), 0).may_replace(None));
+
+    let twin = bed.group(2, &[3, 1, 2]);
+    assert!(!replaces(twin.id(1), new.id(1)) && !replaces(new.id(1), twin.id(1)));
+    let retires = |serial, floor| signed(old.id(serial), floor).may_replace(Some(new.id(1)));
+    assert!(retires(2, 2) && !retires(2, 1) && !retires(1, u32::MAX));
 }
 
 #[test]

@@ -266,7 +266,7 @@ impl Replica {
         let settled = self.heads.trusted().and(self.manifests.settled);
         let is_outdated = |it: &LinkedLaunch| {
             (it.question.is_some() || it.watches())
-                && !it.manifest.group_id().may_replace(settled)
+                && !it.manifest.signed_group().may_replace(settled)
                 && !Bug::OlderGroupMayClaim.is_planted()
         };
         while let Some((&link, _)) = self.launches.iter().find(|it| is_outdated(it.1)) {
@@ -322,8 +322,9 @@ impl Replica {
             self.launches.values().find(|it| it.is_owner()).map(|it| it.manifest.group_id());
         for (&link, caller) in &mut self.launches {
             // The operator wants that owner gone, and a hostile or revoked host need never stop its beats.
-            let is_outranked = owners_group
-                .is_some_and(|it| !it.may_replace(Some(caller.manifest.group_id())))
+            let own = caller.manifest.signed_group();
+            let is_outranked = owners_group.is_some_and(|it| it.hash != own.id.hash)
+                && own.may_replace(owners_group)
                 && !Bug::BeatsOutrankALaterGroup.is_planted();
             let vacancy = Vacancy {
                 epoch: head.epoch,

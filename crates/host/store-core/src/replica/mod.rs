@@ -41,6 +41,7 @@ use tallyguard_layout::{FileName, Listed, Needs, counter_of};
 use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::head_reader::ReadHead;
 use tallyguard_protocol::ids::{Digest, PublicKey, VolumeId};
+use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::Record;
 use trial::VolumeTrial;
 use vacancy::OwnerSigns;
@@ -172,7 +173,17 @@ impl Replica {
             });
         }
         let (mut manifests, machine) = (self.manifests.clone(), around.settings.machine);
-        manifests.add(manifest, is_the_owners);
+        // Until the directory has been opened, it may have some.
+        let has_files = !self.is_open() || self.files.len() > 0;
+        manifests.add(manifest, is_the_owners, has_files);
+        // A spare has no record to say which group the head names, but the owner has read one.
+        if is_the_owners
+            && !has_files
+            && !self.is_holder()
+            && !Bug::StoreLearnsOnlyFourGroups.is_planted()
+        {
+            manifests.forget_groups_before(Some(manifest.group_id()));
+        }
         let is_believed = is_the_owners || !around.may_be_retired(manifest);
         let granted = self.granted.max(if is_believed { manifest.space() } else { 0 });
         if self.reserved.is_some() || manifests.is_home(machine) {

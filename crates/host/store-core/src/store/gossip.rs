@@ -73,7 +73,11 @@ impl StoreCore {
         let known = volumes
             .iter()
             .filter_map(|(id, group)| Some((&self.volumes.get(id)?.manifests, group)));
-        let moved = known.filter(|(it, group)| !it.lists(from) && **group < it.latest().group_id());
+        let may_be_earlier =
+            |offered: GroupId, own: GroupId| offered.number < own.number || offered < own;
+        let moved = known.filter(|(it, group)| {
+            !it.lists(from) && may_be_earlier(**group, it.latest().group_id())
+        });
         for (manifests, _) in moved.take(MAX_INTRODUCTIONS) {
             self.around.send(link, FromStore::Superseded(manifests.label()));
         }

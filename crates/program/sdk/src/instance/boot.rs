@@ -13,7 +13,9 @@ use super::replay::Loaded;
 use super::segment_check::SegmentCheck;
 use super::survey::{FileSurvey, Findings};
 use super::{Launch, Purpose};
-use crate::disk::{BootFiles, DiskOp, DiskReply, FileKind, FileName, GroupId, SegmentDepth};
+use crate::disk::{
+    BootFiles, DiskOp, DiskReply, FileKind, FileName, GroupId, SegmentDepth, SignedGroup,
+};
 use crate::format::Keys;
 use crate::format::chain::{counter_of, labelled};
 use crate::limits::MAX_FILES;
@@ -43,7 +45,9 @@ pub(super) struct DiskCheck {
     pub findings: Findings,
     /// Whether the disk wants to write the state's files afresh.
     pub is_doubted: bool,
+    /// The group that the launch is to record, and what its manifest says.
     pub group: Option<GroupId>,
+    signed_group: Option<SignedGroup>,
     pub options: Options,
     pub recovered: RecoveredHeads,
     /// None with copies, whose receipts stand for it.
@@ -77,7 +81,8 @@ impl DiskCheck {
             loaded: Loaded::default(),
             findings: Findings::default(),
             is_doubted: false,
-            group,
+            group: group.map(|it| it.id),
+            signed_group: group,
             options,
             recovered: RecoveredHeads::default(),
             purpose,
@@ -178,9 +183,11 @@ impl DiskCheck {
         claimant: &mut Claimant,
     ) -> CheckProgress {
         let loader = if let CheckStage::Loading(it) = &self.stage { Some(it) } else { None };
-        // Even a load that has not reached the head can earn a fence.
-        if let Some(loader) = loader.filter(|_| self.purpose != Purpose::Verify) {
-            check_group(self.group, loader.group)?;
+        // Even a load that has not reached the head can earn a fence. But only the last group that it meets counts.
+        let is_over = !matches!(step, Ok(LoadStep::Read(_)));
+        if let Some(loader) = loader.filter(|_| is_over && self.purpose != Purpose::Verify) {
+            check_group(self.signed_group, loader.group)?;
+            self.group = self.group.map(|own| own.recorded_after(loader.group));
         }
         let had_a_state = loader.is_some_and(|it| it.began_with_a_state());
         let refusal = match step {

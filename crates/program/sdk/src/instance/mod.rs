@@ -51,7 +51,7 @@ pub use stores::StoresWord;
 pub use ticket::Ticket;
 pub(crate) use ticket::{CallKind, ReadMarks};
 
-use crate::disk::{DiskOp, DiskResult, GroupId, Lane, News};
+use crate::disk::{DiskOp, DiskResult, Lane, News, SignedGroup};
 use crate::format::Keys;
 use crate::limits::MAX_BACKLOG;
 use crate::{Error, Options, Refusal, Stall};
@@ -81,7 +81,7 @@ pub struct Launch {
     /// Whether it claims the volume.
     pub purpose: Purpose,
     /// The stores that the manifest names. None for a volume with one copy.
-    pub group: Option<GroupId>,
+    pub group: Option<SignedGroup>,
     /// The manifest lets the boot claim the volume before its segments have been hashed.
     pub checks_later: bool,
 }
@@ -100,7 +100,7 @@ impl Launch {
             cell: manifest.program().map_err(not_a_program)?.cell,
             entropy: Secret::random(),
             purpose,
-            group: CopiedVolume::of_launch(credentials).map(|volume| volume.group_id()),
+            group: CopiedVolume::of_launch(credentials).map(|volume| volume.signed_group()),
             checks_later: manifest.checks_later(),
         })
     }

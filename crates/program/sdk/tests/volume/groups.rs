@@ -3,10 +3,16 @@
 use crate::rig::{Event, Rig, content};
 use tallyguard_sdk::instance::Purpose;
 use tallyguard_sdk::protocol::Hash;
-use tallyguard_sdk::{Code, GroupId, Lane, News};
+use tallyguard_sdk::{Code, GroupId, Lane, News, SignedGroup};
 
-fn group(signer_serial: u32, number: u32, hash: u8) -> Option<GroupId> {
-    Some(GroupId { signer_serial, number, hash: Hash([hash; 32]) })
+fn group(signer_serial: u32, number: u32, hash: u8) -> Option<SignedGroup> {
+    let id = GroupId { signer_serial, number, hash: Hash([hash; 32]) };
+    Some(SignedGroup { id, signer_floor: 0 })
+}
+
+/// Its key has retired all older ones.
+fn after_a_theft(group: Option<SignedGroup>) -> Option<SignedGroup> {
+    group.map(|it| SignedGroup { signer_floor: it.id.signer_serial, ..it })
 }
 
 #[test]
@@ -15,14 +21,14 @@ fn only_the_heads_group_or_a_later_one_may_take_the_volume() {
     rig.group = group(2, 5, 5);
     let owner = rig.boot(0).unwrap();
     rig.put(owner, "a", "1").unwrap();
-    for refused in [None, group(1, 9, 1), group(2, 4, 1)] {
+    for refused in [None, group(1, 9, 1), group(2, 4, 1), group(2, 5, 9), group(3, 4, 1)] {
         rig.group = refused;
         assert_eq!(rig.boot(0), Err(Code::VersionTooLow));
         rig.put(owner, "a", "1").expect("it was not fenced");
         let verifier = rig.launch(0, Purpose::Verify);
         rig.finish_boot(verifier).unwrap();
     }
-    for later in [group(2, 5, 5), group(2, 6, 6), group(3, 0, 0)] {
+    for later in [group(2, 5, 5), group(2, 6, 6), after_a_theft(group(3, 0, 0)), group(3, 1, 1)] {
         rig.group = later;
         let successor = rig.boot(0).unwrap();
         assert_eq!(rig.content(successor), Ok(content(&[("a", "1")])));
@@ -30,6 +36,22 @@ fn only_the_heads_group_or_a_later_one_may_take_the_volume() {
     }
     rig.group = group(2, 6, 6);
     assert_eq!(rig.boot(0), Err(Code::VersionTooLow));
+}
+
+#[test]
+fn an_older_keys_launch_of_the_same_group_lets_no_refused_manifest_in() {
+    let mut rig = Rig::new(0);
+    for writer in [group(2, 2, 2), group(1, 2, 2)] {
+        rig.group = writer;
+        let owner = rig.boot(0).unwrap();
+        // Checkpoints replace the earlier logs.
+        (0..50).for_each(|_| _ = rig.put(owner, "a", "1").unwrap());
+        rig.settle();
+        for refused in [after_a_theft(group(2, 1, 1)), group(1, 3, 3)] {
+            rig.group = refused;
+            assert_eq!(rig.boot(0), Err(Code::VersionTooLow));
+        }
+    }
 }
 
 #[test]

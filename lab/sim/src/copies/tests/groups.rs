@@ -1,7 +1,9 @@
 //! Changes of group, and recoveries among spares. Each script has six hosts.
 
 use super::*;
-use crate::copies::world::signed_for;
+use crate::copies::world::{signed_by, signed_for};
+use crate::keys::TESTBED;
+use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::record::Record;
 
 fn play_on_six(seed: u64, script: Script) -> Checked {
@@ -43,6 +45,93 @@ fn hosts_that_were_drained_before_a_volumes_first_write_get_no_write_acked() {
         }
         (world.volume, world.expects_an_alarm) = (first, true);
         world.expect_refusal(0, Code::VersionTooLow)
+    });
+}
+
+impl CopiesWorld {
+    /// Launches it on the host that every group of these scripts has, and writes enough for a checkpoint.
+    fn serve_with(&mut self, volume: CopiedVolume) -> Checked {
+        (self.volume, self.plan.options.checkpoint_after) = (volume, 0);
+        let owner = self.write_alone(2)?;
+        self.run_for(ms(500))?;
+        self.kill(owner);
+        Ok(())
+    }
+
+    /// The first group's dropped hosts have the files, and vouch for them.
+    fn expect_no_return_of(&mut self, first_group: CopiedVolume) -> Checked {
+        let files = self.stores.shelf(2).read_files(self.volume.id());
+        self.stop_store(2, FOR_GOOD);
+        for host in [0, 1] {
+            self.stop_store(host, self.now);
+            self.stores.shelf(host).replace_files(self.volume.id(), files.iter().cloned());
+        }
+        (self.volume, self.expects_an_alarm) = (first_group, true);
+        self.expect_refusal(0, Code::VersionTooLow)
+    }
+}
+
+#[test]
+fn a_newer_key_brings_no_drained_group_back() {
+    holds_on_six(&[Bug::NewerKeyOutranksTheGroup], "ended None", |world| {
+        for (number, hosts) in [(1, [0, 1, 2]), (2, [3, 1, 2]), (3, [3, 4, 2])] {
+            world.serve_with(signed_for(number, &hosts))?;
+        }
+        world.expect_no_return_of(signed_by(&TESTBED.signer(2), 0, 1, &[0, 1, 2]))
+    });
+}
+
+#[test]
+fn nor_does_an_older_keys_launch_of_the_present_group() {
+    holds_on_six(&[Bug::OlderKeyLowersTheGroup], "ended None", |world| {
+        let newer = TESTBED.signer(2);
+        world.serve_with(signed_for(1, &[0, 1, 2]))?;
+        world.serve_with(signed_by(&newer, 0, 2, &[3, 1, 2]))?;
+        world.serve_with(signed_for(2, &[3, 1, 2]))?;
+        world.expect_no_return_of(signed_by(&newer, 2, 1, &[0, 1, 2]))
+    });
+}
+
+#[test]
+fn a_key_that_retires_a_thiefs_takes_the_volume_back_from_the_highest_number() {
+    holds_on_six(&[], "", |world| {
+        world.serve_with(signed_for(1, &[0, 1, 2]))?;
+        world.serve_with(signed_for(u32::MAX, &[3, 1, 2]))?;
+        let newer = TESTBED.signer(2);
+        world.serve_with(signed_by(&newer, 2, 1, &[0, 1, 2]))?;
+        world.serve_with(signed_by(&newer, 2, 2, &[0, 4, 2]))?;
+        world.run_until("the dropped hosts to leave", PATIENCE, |world| {
+            world.stores.shelf(1).bytes() == 0
+        })
+    });
+}
+
+/// Each drain changes one zone to any other choice of its two hosts, so spares stay for long and then become homes.
+#[test]
+fn each_of_forty_drains_leaves_a_copy_in_every_zone() {
+    holds_on_six(&[Bug::StoreLearnsOnlyFourGroups], "three copies", |world| {
+        let mut zones = [0, 1, 2].map(|zone| vec![zone, zone + 3]);
+        for number in 1..=40 {
+            world.volume = signed_for(number, &zones.concat());
+            let host = world.rng.one_of(&world.homes());
+            let launch = world.boot(host)?;
+            world.write(launch)?;
+            if world.rng.chance(0.5) {
+                world.kill(launch);
+            }
+            world.await_three_copies()?;
+            world.kill(launch);
+            let restarted = world.any_host();
+            world.stop_store(restarted, world.now);
+            let idle = world.rng.up_to(ms(2000));
+            world.run_for(idle)?;
+            // The first zone keeps its spare through the first drains.
+            let zone = world.rng.within(usize::from(number < 8)..3);
+            let [one, other] = [zone, zone + 3].map(|it| it as u64);
+            zones[zone] =
+                [vec![one], vec![other], vec![one, other]][world.rng.within(0..3)].clone();
+        }
+        Ok(())
     });
 }
 

@@ -23,7 +23,8 @@ use tallyguard_protocol::testbed::Testbed;
 use tallyguard_sdk::instance::{HeldState, Instance, Launch, Output, Purpose, Ticket, VolumeJob};
 use tallyguard_sdk::testbed::{Files, MemoryCell};
 use tallyguard_sdk::{
-    Booted, Code, DiskOp, DiskReply, DiskResult, Error, GroupId, Lane, Options, SpillLimits, View,
+    Booted, Code, DiskOp, DiskReply, DiskResult, Error, Lane, Options, SignedGroup, SpillLimits,
+    View,
 };
 
 pub const VOLUME: VolumeId = VolumeId([7; 16]);
@@ -83,7 +84,7 @@ pub struct Rig {
     /// The cell that new launches pin.
     pub pinned: usize,
     /// The stores that new launches name.
-    pub group: Option<GroupId>,
+    pub group: Option<SignedGroup>,
     pub checks_later: bool,
     /// The share of frames that is lost, and the share that is repeated.
     pub loss: f64,
