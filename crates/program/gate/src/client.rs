@@ -3,12 +3,13 @@
 use crate::connection_threads::accept_for_ever;
 use crate::holding::PIECE;
 use crate::opening::{GateRequest, parse_status, read_head};
+use crate::tunnel::{flush_on_close, pass_requests, reset_on_close};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_channel::rustls::ClientConfig;
 use tallyguard_channel::{ChannelError, KeyPin, TlsIdentity, Trust, attest};
-use tokio::io::{AsyncWrite, AsyncWriteExt, copy_bidirectional_with_sizes};
+use tokio::io::{AsyncWrite, AsyncWriteExt, BufReader, copy_buf};
 use tokio::net::TcpStream;
 use tokio::sync::{Mutex, watch};
 use tokio::task::JoinSet;
@@ -79,6 +80,7 @@ impl GateClient {
     ) -> io::Result<()> {
         let watch = |address: &String| self.clone().watch_for_successors(address.clone());
         let _watches = JoinSet::from_iter(self.addresses.iter().map(watch));
+        reset_on_close(&listener)?;
         accept_for_ever(listener, move |local| self.clone().join(local, port, warn)).await
     }
 
@@ -103,14 +105,21 @@ impl GateClient {
         warn: fn(&ChannelError),
     ) -> io::Result<()> {
         let _counted = self.joined.subscribe();
+        // It may have connected before the listener was told.
+        reset_on_close(&local)?;
         local.set_nodelay(true)?;
-        let joined = async {
-            let opened = self.open(&GateRequest::Port(port)).await.inspect_err(warn);
-            let (mut stream, gate) = opened.map_err(io::Error::other)?;
-            let copy = copy_bidirectional_with_sizes(&mut local, &mut stream, PIECE, PIECE);
-            self.while_it_owns(&gate, copy).await
+        let opened = self.open(&GateRequest::Port(port)).await.inspect_err(warn);
+        let (stream, gate) = opened.map_err(io::Error::other)?;
+        let ((requests, mut client), (replies, far)) = (local.split(), tokio::io::split(stream));
+        let (inward, lost) = pass_requests(requests, far);
+        let outward = async {
+            copy_buf(&mut BufReader::with_capacity(PIECE, replies), &mut client).await?;
+            client.shutdown().await?;
+            flush_on_close(client.as_ref())?;
+            lost.check_at_the_end().await
         };
-        joined.await.map(drop).or_else(|_| local.set_zero_linger())
+        let joined = self.while_it_owns(&gate, async { tokio::try_join!(inward, outward) }).await;
+        joined.map(drop).or_else(|_| reset_on_close(&local))
     }
 
     /// An owner that is dead, frozen or cut off says nothing of its end, so only its successor can.

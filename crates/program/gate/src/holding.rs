@@ -1,5 +1,6 @@
 //! The rule of the gate: nothing that the program has said leaves before a later round.
 
+use crate::tunnel::LostRequests;
 use std::io;
 use tallyguard_files::Acks;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -35,20 +36,24 @@ impl<T> HeldPiece<T> {
 pub(crate) async fn relay_held(
     mut program: impl AsyncRead + Unpin,
     mut client: impl AsyncWrite + Unpin,
+    lost: LostRequests,
     acks: &Acks,
 ) -> io::Result<()> {
     let (hold, mut held) = mpsc::channel(MAX_HELD);
     let take = async move {
         let mut buffer = vec![0; PIECE];
         while let Ok(place) = hold.reserve().await {
-            let said = program.read(&mut buffer).await.map(|length| buffer[..length].to_vec());
+            let said = match program.read(&mut buffer).await {
+                Ok(0) => lost.check().map(|()| Vec::new()),
+                read => read.map(|length| buffer[..length].to_vec()),
+            };
             let is_last = !said.as_ref().is_ok_and(|bytes| !bytes.is_empty());
             place.send(HeldPiece::new(said, acks));
             if is_last {
                 break;
             }
         }
-        Ok(())
+        Ok(lost)
     };
     let release = async {
         while let Some(piece) = held.recv().await {
@@ -57,5 +62,9 @@ pub(crate) async fn relay_held(
         }
         client.shutdown().await
     };
-    tokio::try_join!(take, release).map(drop)
+    // A program that has closed its own direction may still reset the other.
+    match tokio::try_join!(take, release)?.0.check_at_the_end().await {
+        Ok(()) => Ok(()),
+        Err(reset) => Err(HeldPiece::new(reset, acks).released().await),
+    }
 }

@@ -12,6 +12,7 @@ mod holding;
 mod opening;
 mod output;
 mod server;
+mod tunnel;
 
 pub use client::{GateClient, TrustLoader};
 pub use opening::{GateRequest, parse_opening};

@@ -1,9 +1,10 @@
 //! The gate's side of a connection.
 
 use crate::connection_threads::accept_for_ever;
-use crate::holding::{HeldPiece, PIECE, relay_held};
+use crate::holding::{HeldPiece, relay_held};
 use crate::opening::{GateRequest, answer_head, parse_opening, read_head};
 use crate::output::ProgramOutput;
+use crate::tunnel::{flush_on_close, pass_requests, reset_on_close};
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -11,9 +12,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use tallyguard_channel::{KeyPin, ProgramChannel};
 use tallyguard_files::Acks;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
-use tokio::net::tcp::WriteHalf;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -111,14 +111,15 @@ impl ReplyGate {
             Err(why) => return Err(HeldPiece::new(why, &self.acks).released().await),
         };
         let ((requests, replies), (from, to)) = (tokio::io::split(client), program.split());
+        let (passing, lost) = pass_requests(requests, to);
         let inward = async {
             tokio::select! {
-                passed = pass_requests(requests, to) => passed,
+                passed = passing => passed,
                 _ = has_ended.wait_for(|&has_ended| has_ended) => Ok(()),
             }
         };
-        let outcome = tokio::try_join!(inward, relay_held(from, replies, &self.acks));
-        outcome.map(drop).or_else(|why| program.set_zero_linger().and(Err(why)))
+        tokio::try_join!(inward, relay_held(from, replies, lost, &self.acks))?;
+        flush_on_close(&program)
     }
 
     async fn connect(self: &Arc<Self>, port: u16) -> io::Result<TcpStream> {
@@ -137,25 +138,12 @@ impl ReplyGate {
                 opened => {
                     let program = opened?;
                     has_listened.store(true, Ordering::Relaxed);
-                    program.set_nodelay(true)?;
                     program.set_nonblocking(true)?;
+                    reset_on_close(&program)?;
+                    program.set_nodelay(true)?;
                     return TcpStream::from_std(program);
                 }
             }
         }
     }
-}
-
-/// Only the client's side can make it fail. That the program takes no more must not show before a
-/// round, so what it does not take is dropped.
-async fn pass_requests(
-    mut client: impl AsyncRead + Unpin,
-    mut program: WriteHalf<'_>,
-) -> io::Result<()> {
-    let mut buffer = vec![0; PIECE];
-    while let length @ 1.. = client.read(&mut buffer).await? {
-        let _ = program.write_all(&buffer[..length]).await;
-    }
-    let _ = program.shutdown().await;
-    Ok(())
 }

@@ -229,3 +229,29 @@ fn a_proxy_leaves_a_silent_owner_for_its_successor_on_another_host() {
     program.accept().unwrap().0.write_all(b"!").unwrap();
     assert_eq!(next(&mut near, PATIENCE), Ok(Some(b'!')));
 }
+
+/// The gate is then blocked in a write, which so takes the kernel's only report of the reset.
+#[test]
+fn a_reset_in_the_middle_of_an_upload_stays_a_reset() {
+    let site = Site::new();
+    for _ in 0..20 {
+        let (mut near, mut far) = site.connect();
+        let program = std::thread::spawn(move || far.read_exact(&mut vec![0; 1 << 20]).unwrap());
+        let sent = near.write_all(&vec![0; 20 << 20]).and_then(|()| near.shutdown(Shutdown::Write));
+        program.join().unwrap();
+        assert!(sent.is_err() || next(&mut near, PATIENCE).is_err(), "it looks saved");
+    }
+}
+
+#[test]
+fn a_client_that_sends_on_after_the_programs_last_reply_gets_that_and_then_a_reset() {
+    let site = Site::new();
+    let (mut near, mut far) = site.connect();
+    far.write_all(b"!").unwrap();
+    drop(far);
+    assert_eq!([(); 2].map(|()| next(&mut near, PATIENCE)), [Ok(Some(b'!')), Ok(None)]);
+    let deadline = std::time::Instant::now() + PATIENCE;
+    while near.write_all(&[0; 1000]).is_ok() {
+        assert!(std::time::Instant::now() < deadline, "its requests are dropped in silence");
+    }
+}

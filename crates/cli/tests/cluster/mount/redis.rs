@@ -4,6 +4,8 @@ use super::history::{Client, History, Op};
 use super::{HeldPort, can_mount_with, child_beside, parent_of};
 use crate::support::{Dev, Process, Program, Signal, SmallDisk};
 use crate::support::{copy_files, descendants, eventually, freeze, is_alive, signal};
+use std::io::{ErrorKind, Read, Write};
+use std::net::TcpStream;
 use std::path::Path;
 use std::process::Command;
 use std::thread::JoinHandle;
@@ -222,4 +224,16 @@ fn with_copies_a_standby_has_every_answered_write_after_the_host_and_its_disk_ar
     let _standby = Program::of(standby).booted();
     eventually("the standby answers", add);
     assert_eq!(fleet.history.judge(), Ok(()));
+}
+
+#[test]
+fn a_proxy_that_is_killed_gives_a_waiting_client_no_orderly_close() {
+    let Some(fleet) = Fleet::start() else { return };
+    let redis = fleet.idle(&fleet.mesh.scratch("disk"));
+    let (mut client, mut reply) = (TcpStream::connect(redis.port.address).unwrap(), [0; 7]);
+    client.write_all(b"PING\r\n").unwrap();
+    client.read_exact(&mut reply).unwrap();
+    // For a `dev` mesh, `run` is the proxy.
+    signal(redis.launch.process.pid(), Signal::KILL);
+    assert_eq!(client.read(&mut reply).map_err(|why| why.kind()), Err(ErrorKind::ConnectionReset));
 }
