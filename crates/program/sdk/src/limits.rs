@@ -25,8 +25,8 @@ pub const MAX_FILES: usize = 100_000;
 /// wait for their acks. A boot lists more, since fenced instances can add as many unseen.
 pub const MAX_DIRECTORY: usize = Dir::MAX_ENTRIES / 4;
 
-/// How much a volume holds. Once it has spilled, these are estimates: a key that has been written again or deleted
-/// may be miscounted until the next merge.
+/// How much a volume holds. Once it has spilled, these are estimates: a key that has been written again
+/// may count twice until the next merge, and deletions are judged by a sample.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct VolumeUsage {
     /// How many keys it has.

@@ -3,7 +3,7 @@
 use crate::driver::{Driver, MissedLookup};
 use crate::instance::Ticket;
 use crate::late_read::{LateRead, ResultMaker};
-use crate::limits::{self, MAX_BORROWED, MAX_PAGE};
+use crate::limits::{self, MAX_BORROWED, MAX_PAGE, VolumeUsage};
 use crate::segment::{Runs, SortedPage};
 use crate::store::Store;
 use crate::wiped::Wiped;
@@ -127,6 +127,21 @@ impl Driver {
         }
         let layered = move |view: &View, range| view.scan_page(range, limit);
         self.scan_with(range, thread, MAX_PAGE, |page| page.truncated(limit), layered)
+    }
+
+    pub(crate) fn usage(self: &Arc<Self>) -> Pending<VolumeUsage> {
+        let look =
+            |store: &Store| (store.usage(), store.has_many_deletions().then(|| store.clone()));
+        let (store, ticket) = match self.take_read(look) {
+            Ok(((_, Some(store)), ticket)) => (store, ticket),
+            taken => return Pending::read(self, taken.map(|((it, _), ticket)| (Ok(it), ticket))),
+        };
+        let since = Instant::now();
+        let read = move |driver: &Arc<Self>| {
+            let reader = driver.reader_within(store.runs(), driver.patience_after(since));
+            Ok(store.sampled_usage(reader)?)
+        };
+        Pending::late(self, ticket, LateRead::start(self, ticket, read))
     }
 
     /// A volume that is all in memory gives `shared` about `bytes` of its pages. Any other runs `layered`.

@@ -3,7 +3,7 @@
 use crate::driver::{Driver, TakenCall};
 use crate::instance::{CallKind, Ticket};
 use crate::late_read::{CallProgress, LateRead};
-use crate::unseen::UnseenRefusal;
+use crate::unseen::{RefusalReason, UnseenRefusal};
 use crate::{Attestation, Error, Proof};
 use std::cell::Cell;
 use std::pin::Pin;
@@ -72,13 +72,11 @@ impl<T, E: From<Error>> Pending<T, E> {
         has_refusal: bool,
         stamp: fn(&mut T, u64),
     ) -> Self {
-        let (is_refused, has_plain_reason) = match &taken {
-            Ok((Ok(_), _)) => (false, false),
-            Ok((Err(WriteFailure::Body(_)), _)) => (has_refusal, false),
-            Ok((Err(WriteFailure::Volume(why)), _)) => {
-                (true, !matches!(why, Error::TooLarge { .. }))
-            }
-            Err(error) => (!error.is_fatal(), true),
+        let (is_refused, reason) = match &taken {
+            Ok((Ok(_), _)) => (false, RefusalReason::Withheld),
+            Ok((Err(WriteFailure::Body(_)), _)) => (has_refusal, RefusalReason::Withheld),
+            Ok((Err(WriteFailure::Volume(why)), _)) => (true, RefusalReason::of(why)),
+            Err(error) => (!error.is_fatal(), RefusalReason::Plain),
         };
         if taken.as_ref().is_ok_and(|(_, ticket)| ticket.changes_volume()) {
             WRITES.set(WRITES.get() + 1);
@@ -88,8 +86,7 @@ impl<T, E: From<Error>> Pending<T, E> {
             WriteFailure::Volume(why) => E::from(why),
         };
         let taken = taken.map(|(result, ticket)| (result.map_err(error), ticket));
-        let refusal =
-            UnseenRefusal { refused_by: is_refused.then(|| driver.clone()), has_plain_reason };
+        let refusal = UnseenRefusal { refused_by: is_refused.then(|| driver.clone()), reason };
         Self { refusal, ..Self::new(driver, taken, stamp) }
     }
 
@@ -109,7 +106,7 @@ impl<T, E: From<Error>> Pending<T, E> {
         self.watch().block_on(self)
     }
 
-    /// For a caller that cannot leave a refusal to be read later.
+    /// For a caller that cannot leave a refusal to be read later. It waits for the mesh only if a read has failed.
     ///
     /// # Errors
     /// The reason, if the call was refused. None if its writes passed a limit, since the mesh has
@@ -117,9 +114,10 @@ impl<T, E: From<Error>> Pending<T, E> {
     #[doc(hidden)]
     pub fn unless_refused(mut self) -> Result<Self, Option<E>> {
         let is_refused = self.refusal.refused_by.take().is_some();
-        match self.call {
-            Some(_) if !is_refused => Ok(self),
-            Some(_) if !self.refusal.has_plain_reason => Err(None),
+        match (&self.call, self.refusal.reason) {
+            (Some(_), _) if !is_refused => Ok(self),
+            (Some(_), RefusalReason::Withheld) => Err(None),
+            (Some(_), RefusalReason::Unconfirmed) => Err(self.wait().err()),
             _ => Err(self.result.take().and_then(Result::err)),
         }
     }

@@ -295,7 +295,7 @@ impl Volume {
     /// # Errors
     /// Those of [`Self::read`].
     pub fn usage(&self) -> Pending<VolumeUsage> {
-        Pending::read(&self.driver, self.driver.take_read(|store| Ok(store.usage())))
+        self.driver.usage()
     }
 
     /// Proves to a client that this program, and no clone, owned the volume after `challenge`

@@ -19,6 +19,7 @@ mod pointer;
 mod reader;
 mod run;
 mod runs;
+mod sample;
 mod sizes;
 mod spans;
 mod writer;

@@ -91,7 +91,7 @@ impl Runs {
         self.0.is_some()
     }
 
-    fn each(&self) -> impl DoubleEndedIterator<Item = &RunParts> {
+    pub(super) fn each(&self) -> impl DoubleEndedIterator<Item = &RunParts> {
         let runs = self.0.iter().flat_map(|list| &list.runs);
         runs.map(|run| &run.parts).filter(|parts| !parts.is_empty())
     }

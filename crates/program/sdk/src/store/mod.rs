@@ -10,14 +10,14 @@ mod page_list;
 mod table;
 #[cfg(test)]
 mod tests;
+mod usage;
 
 pub(crate) use merge::Unmerged;
 pub(crate) use page::StorePage;
 pub(crate) use table::MemoryTable;
 
 use crate::format::Keys;
-use crate::format::entry::{HEADER_LEN, KeyChange};
-use crate::limits::VolumeUsage;
+use crate::format::entry::KeyChange;
 use crate::segment::{
     BuiltSegment, JobId, KeyBounds, MergedCursor, ReadFailure, RetiredSegment, Runs, SegmentJob,
     SegmentReader, SegmentSizes, SortedPage,
@@ -141,21 +141,6 @@ impl Store {
     pub fn most_bytes(&self) -> usize {
         self.runs.stored_bytes() as usize
             + self.tables().map(MemoryTable::live_bytes).sum::<usize>()
-    }
-
-    /// Exact until the first freeze. After that a key may count once for each layer that has it.
-    pub fn usage(&self) -> VolumeUsage {
-        let (values, deletions) = self.runs.entries();
-        let (mut values, mut deletions) = (values as usize, deletions as usize);
-        let headers = (values + deletions) * HEADER_LEN;
-        let mut bytes = (self.runs.stored_bytes() as usize).saturating_sub(headers);
-        for table in self.tables() {
-            values += table.entries - table.deletions;
-            deletions += table.deletions;
-            bytes += table.live_bytes();
-        }
-        let keys = values.saturating_sub(deletions);
-        VolumeUsage { keys, bytes: (bytes as u128 * keys as u128 / values.max(1) as u128) as usize }
     }
 }
 

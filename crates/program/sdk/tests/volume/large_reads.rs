@@ -382,6 +382,37 @@ fn a_caller_that_cannot_wait_is_told_at_once_of_a_refusal_that_has_no_figures() 
 }
 
 #[test]
+fn such_a_caller_is_told_of_a_successor_and_not_of_the_files_that_it_has_removed() {
+    let (mesh, disk, volume) = spilled(0);
+    let _successor = open(&mesh, &TrickyDisk(disk.0.snapshot(), Arc::default()), 0, 1 << 20);
+    disk.change(|reads| reads.failure = Some(ErrorKind::NotFound));
+    let unread = volume.transact(|tx| tx.try_get("a").map(drop)).unless_refused();
+    assert_eq!(unread.err().flatten().map(|it| it.code()), Some(Code::Fenced));
+}
+
+#[test]
+fn usage_counts_only_the_deletions_that_hide_a_value() {
+    // With the smaller table, the deletions are spilled too.
+    for table_bytes in [1 << 20, 8 << 10] {
+        let (mesh, disk) = (MemoryMesh::new(0), TrickyDisk::default());
+        let first = open(&mesh, &disk, 0, 64 << 10);
+        (0..400).for_each(|key| _ = first.put(format!("k{key:03}"), [0; 1000]).unwrap());
+        first.close().unwrap();
+        let volume = open(&mesh, &disk, 0, table_bytes);
+        let delete = |prefix: &str, keys: std::ops::Range<u32>| {
+            for keys in Vec::from_iter(keys).chunks(50) {
+                let names = keys.iter().map(|key| format!("{prefix}{key:03}"));
+                volume.transact(|tx| names.clone().try_for_each(|key| tx.delete(key))).unwrap();
+            }
+            volume.usage().unwrap().keys
+        };
+        let keys = [delete("k200-absent-", 0..1000), delete("k", 0..200), delete("k", 200..400)];
+        let is_near = |found: usize, held: usize| found.abs_diff(held) <= 100;
+        assert!(keys.into_iter().zip([400, 200, 0]).all(|(a, b)| is_near(a, b)), "{keys:?}");
+    }
+}
+
+#[test]
 fn a_full_disk_takes_a_write_that_shrinks_a_value_which_it_has_read() {
     let (mesh, disk, volume) = spilled(0);
     volume.close().wait().unwrap();
