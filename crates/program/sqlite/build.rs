@@ -3,7 +3,13 @@
 use std::path::PathBuf;
 
 /// Changes to SQLite's source: a text, how often it occurs, and what takes its place.
-const CHANGES: [(&str, usize, &str); 21] = [
+const CHANGES: [(&str, usize, &str); 22] = [
+    // `journal_mode = MEMORY` is ignored, since that journal would bypass the engine's bounded one.
+    (
+        "  /* Do allow the journalmode of an in-memory database to be set to\n",
+        1,
+        "  if( !MEMDB && eMode==PAGER_JOURNALMODE_MEMORY ) eMode = eOld;\n  /*\n",
+    ),
     // A copy of a value forgets its connection, and so how many digits that gives a real number.
     // FTS5 would then delete other words than it had inserted, in a database that keeps 15 digits.
     (

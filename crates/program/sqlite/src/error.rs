@@ -169,6 +169,14 @@ impl Error {
         }
     }
 
+    /// In doubt, whosever failure it is.
+    pub(crate) fn after_a_commit(self) -> Self {
+        match self.bare() {
+            Self::Sql(error) => Self::refusal(&error.message).doubted(),
+            error => error.doubted(),
+        }
+    }
+
     pub(crate) fn undone(self) -> Self {
         match self.bare() {
             Self::Volume(cause) => tallyguard_sdk::Error::RolledBack(Box::new(cause)).into(),

@@ -22,7 +22,8 @@ impl Patience {
         self.is_interrupted.load(Relaxed)
     }
 
-    pub fn set_interrupted(&self, is_interrupted: bool) {
-        self.is_interrupted.store(is_interrupted, Relaxed);
+    /// Returns what it was.
+    pub fn set_interrupted(&self, is_interrupted: bool) -> bool {
+        self.is_interrupted.swap(is_interrupted, Relaxed)
     }
 }

@@ -2,12 +2,11 @@
 
 use crate::access::Access;
 use crate::gate::{Gate, Withheld};
-use crate::mutex::lock;
 use crate::nesting::{Nesting, Outlook};
 use crate::remainder::SharedRemainder;
 use crate::session::SqlSession;
 use crate::text::{self, StatementKind};
-use crate::{Connection, Error, Result};
+use crate::{Connection, Error, Result, Values};
 
 /// What a call's text says that it does.
 #[derive(Clone, Copy)]
@@ -43,45 +42,29 @@ impl Plan<'_> {
 impl Connection {
     pub(crate) fn enter(&self) -> Result<Access<'_>> {
         let mut session = self.shared.enter(self.closure)?;
-        session.finish_paused(|session, error| self.confirmed(session, error));
+        session.finish_paused(|session, batch| self.confirmed(session, batch));
         Ok(session)
     }
 
-    /// The error of a query that was paused, or else that of its gate.
-    fn confirmed(&self, session: &mut SqlSession, error: Error) -> Error {
+    /// The one way out for a paused query's later rows, and for its error. The gate of its first batch has
+    /// vouched for them only if it has since neither taken a snapshot nor written.
+    fn confirmed(&self, session: &mut SqlSession, batch: Result<Values>) -> Result<Values> {
         if self.is_tx() {
-            return if session.failure().is_some() { error.doubted() } else { error };
+            return batch.map_err(|it| if session.failure().is_some() { it.doubted() } else { it });
         }
-        self.pass_as_a_query(session).err().unwrap_or(error)
-    }
-
-    fn pass_as_a_query(&self, session: &mut SqlSession) -> Result<()> {
+        if batch.is_ok() && !session.db.context().hold.borrow().has_news() {
+            return batch;
+        }
         let outlook = Plan::One(&StatementKind::Query).outlook(session.nesting().clone());
         let gate = Gate::after(session, &self.shared.released, false);
-        pass(session, gate, outlook)
+        pass(session, gate, outlook).and(batch)
     }
 
     /// Gives `remainder` the next batch of its query, unless that has ended.
     pub(crate) fn resume(&self, remainder: &SharedRemainder) -> Result<()> {
         let mut session = self.shared.enter(self.closure)?;
-        if !session.has_paused(remainder) {
-            return Ok(());
-        }
-        let mut batch = session.next_batch().map_err(|error| self.confirmed(&mut session, error));
-        // A query can write, as FTS3's `optimize()` does.
-        if !self.is_tx()
-            && batch.is_ok()
-            && session.db.context().hold.borrow().sent_bytes().is_some()
-        {
-            batch = self.pass_as_a_query(&mut session).and(batch);
-        }
-        let mut remainder = lock(remainder);
-        match batch {
-            Ok((rows, is_last)) => {
-                remainder.rows.append(rows);
-                remainder.outcome = is_last.then_some(Ok(()));
-            }
-            Err(error) => remainder.outcome = Some(Err(error)),
+        if session.has_paused(remainder) {
+            session.next_batch(|session, batch| self.confirmed(session, batch));
         }
         Ok(())
     }

@@ -234,7 +234,7 @@ impl Connection {
     ) -> Result<T> {
         self.call(Plan::One(&kind), |session| {
             session.needs_no_index = true;
-            session.step(&kind, |session| work(&session.db))
+            session.step_without_sql(&kind, work)
         })
     }
 
@@ -243,7 +243,7 @@ impl Connection {
         kind: StatementKind,
         work: impl FnOnce(&Database) -> Result<T>,
     ) -> Result<T> {
-        self.call(Plan::One(&kind), |session| session.step(&kind, |session| work(&session.db)))
+        self.call(Plan::One(&kind), |session| session.step_without_sql(&kind, work))
     }
 
     /// Defines a SQL function for this connection, or with `None` removes it. An `arity` of -1
@@ -278,7 +278,8 @@ impl Connection {
     }
 
     /// Stops the call that another thread or a function is in: its running statement, or its wait
-    /// for the write lock. It never ends a wait for the mesh.
+    /// for the write lock. It also stops a query whose rows are still to be fetched. It never ends a wait
+    /// for the mesh.
     pub fn interrupt(&self) {
         self.shared.patience.set_interrupted(true);
     }

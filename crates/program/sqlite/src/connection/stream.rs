@@ -24,7 +24,7 @@ impl MoreRows {
     }
 
     /// About 1 MiB of rows, or more if another call on the connection has had the query run to its end. None after
-    /// the last. It waits for the mesh only to confirm an error, or before a function of the program's runs.
+    /// the last. It waits for the mesh only to confirm an error or a late snapshot, or before a function of the program's runs.
     ///
     /// # Errors
     /// The query's, after which every fetch gives that error again.

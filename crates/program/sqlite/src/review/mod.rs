@@ -24,6 +24,8 @@ pub struct IndexReview {
     is_settled: bool,
     /// What the last check went by. Until that changes, another would end the same.
     basis: Option<Basis>,
+    /// A statement has been refused since the last check, for an index that is set aside.
+    has_refused: bool,
     /// The indexes that it could not rebuild.
     failures: BTreeMap<CString, Error>,
     /// What was set aside as the transaction began.
@@ -41,7 +43,17 @@ impl IndexReview {
 
     /// Does so if a statement has been refused since the last call, and says whether one has.
     pub fn repeat_after_refusal(&mut self, db: &Database) -> bool {
-        db.context().has_met_set_aside.take().then(|| self.repeat()).is_some()
+        let has_refused = db.context().has_met_set_aside.take();
+        self.has_refused |= has_refused;
+        has_refused.then(|| self.repeat()).is_some()
+    }
+
+    /// SQLite itself refuses an `INDEXED BY` whose index is set aside.
+    pub fn note_failure(&self, db: &Database, error: &Error) {
+        let has_no_plan = matches!(error, Error::Sql(it) if it.message == "no query solution");
+        if has_no_plan && !self.failures.is_empty() {
+            db.context().has_met_set_aside.set(true);
+        }
     }
 
     /// Comes before each statement outside a transaction. If that `needs_no_index`, nothing is
@@ -57,7 +69,7 @@ impl IndexReview {
         }
         let stamp = hold.borrow_mut().accept_generation()?;
         db.set_float_digits(if stamp.has_short_floats { 15 } else { 17 });
-        let is_due = !stamp.is_checked || stamp.is_rebuilt;
+        let is_due = stamp.needs_a_review();
         if !is_due {
             // Another connection has dealt with them.
             self.failures.clear();
@@ -103,8 +115,9 @@ impl IndexReview {
             unchecked.retain(|name| !stamp.is_checked && all.contains(name));
         })?;
         self.failures.clear();
+        let is_needed = std::mem::take(&mut self.has_refused);
         for name in computed {
-            let failure = index::failure_to_check(db, &name)?;
+            let failure = index::failure_to_check(db, &name, is_needed)?;
             self.failures.extend(failure.map(|error| (name, error)));
         }
         for words in word_indexes {

@@ -90,7 +90,8 @@ impl SqlSession {
         self.trace = Trace::default();
         let context = self.db.context();
         context.hold.borrow_mut().start_call();
-        context.patience.set_interrupted(false);
+        let was_interrupted = context.patience.set_interrupted(false);
+        self.paused.iter_mut().for_each(|paused| paused.is_interrupted |= was_interrupted);
     }
 
     pub fn max_result_bytes(&self) -> usize {
@@ -201,20 +202,31 @@ impl SqlSession {
         let lasts = self.nesting().lasts(kind);
         let work =
             |session: &mut Self| session.review_if_due(needs_no_index).and_then(|()| work(session));
-        let outcome =
-            match self.attempt(self.transaction.is_for_writing && !kind.is_control(), work) {
-                Ok(value) => {
-                    self.trace.has_run = true;
-                    self.trace.has_changed |= kind.may_change();
-                    self.trace.has_lasted |= lasts;
-                    self.follow(kind).map(|()| value)
-                }
-                Err((error, is_fatal)) => Err(self.after_error(kind, error, is_fatal)),
-            };
+        let attempted = self.attempt(self.transaction.is_for_writing && !kind.is_control(), work);
+        if attempted.is_ok() {
+            self.trace.has_run = true;
+            self.trace.has_changed |= kind.may_change();
+            self.trace.has_lasted |= lasts;
+        }
+        let outcome = self.conclude(kind, attempted);
         if !self.transaction.is_for_writing {
             self.db.context().hold.borrow_mut().release();
         }
         outcome
+    }
+
+    /// The same for a call on a blob or the whole file, which is never a deletion.
+    pub fn step_without_sql<T: Default>(
+        &mut self,
+        kind: &StatementKind,
+        work: impl FnOnce(&Database) -> Result<T>,
+    ) -> Result<T> {
+        self.step(kind, |session| {
+            if kind.may_change() {
+                session.db.context().hold.borrow_mut().only_deletes = Some(false);
+            }
+            work(&session.db)
+        })
     }
 
     fn review_if_due(&mut self, needs_no_index: bool) -> Result<()> {
@@ -225,6 +237,9 @@ impl SqlSession {
     fn with_second_review(&mut self, mut work: impl FnMut(&mut Self) -> Result<()>) -> Result<()> {
         self.review.repeat_after_refusal(&self.db);
         let outcome = work(self);
+        if let Err(error) = &outcome {
+            self.review.note_failure(&self.db, error);
+        }
         if !self.review.repeat_after_refusal(&self.db) || outcome.is_ok() || self.is_open() {
             return outcome;
         }
@@ -287,6 +302,30 @@ impl SqlSession {
             (None, Some(reason), Ok(_)) => Err((reason, true)),
             (None, reason, outcome) => outcome.map_err(|error| (reason.unwrap_or(error), false)),
         }
+    }
+
+    /// Every statement ends here. One that has sent a commit can fail only in doubt.
+    fn conclude<T>(
+        &mut self,
+        kind: &StatementKind,
+        attempted: Result<T, (Error, bool)>,
+    ) -> Result<T> {
+        let was_open = self.is_open();
+        let error = match attempted {
+            Ok(value) => match self.follow(kind) {
+                Ok(()) => return Ok(value),
+                Err(error) => error,
+            },
+            Err((error, is_fatal)) => self.after_error(kind, error, is_fatal),
+        };
+        // `OR FAIL` commits the rows before the one that broke a constraint, as on a plain file.
+        let is_by_design = !was_open && error.is_constraint_violation();
+        if is_by_design || !self.db.context().hold.borrow().statement_has_committed() {
+            return Err(error);
+        }
+        self.trace.tells = true;
+        let error = error.after_a_commit();
+        Err(if was_open { self.fail_commit(error) } else { error })
     }
 
     fn follow(&mut self, kind: &StatementKind) -> Result<()> {

@@ -5,18 +5,25 @@ use crate::mutex::lock;
 use crate::raw::{KeptStatement, Stepped};
 use crate::remainder::{BATCH_BYTES, QueryRemainder, SharedRemainder};
 use crate::text::StatementKind;
-use crate::{Error, Result, SqlErrorKind, Values};
+use crate::{Error, Result, SqlErrorKind, Values, code};
 use std::sync::{Arc, Mutex, Weak};
 
 pub struct PausedQuery {
     statement: KeptStatement,
     /// Gone once nobody wants the rows.
     remainder: Weak<Mutex<QueryRemainder>>,
+    /// An interrupt came while it was paused.
+    pub(super) is_interrupted: bool,
 }
+
+/// Has a batch or an error vouched for, before the query's reader may see it.
+pub trait Confirmation: FnOnce(&mut SqlSession, Result<Values>) -> Result<Values> {}
+
+impl<F: FnOnce(&mut SqlSession, Result<Values>) -> Result<Values>> Confirmation for F {}
 
 impl PausedQuery {
     pub(super) fn new(statement: KeptStatement) -> Self {
-        Self { statement, remainder: Weak::new() }
+        Self { statement, remainder: Weak::new(), is_interrupted: false }
     }
 
     fn end(self, outcome: Result<()>) {
@@ -39,36 +46,48 @@ impl SqlSession {
         self.paused.as_ref().is_some_and(|it| it.remainder.as_ptr() == Arc::as_ptr(remainder))
     }
 
-    /// The paused query's next batch, and whether that is its last.
-    pub fn next_batch(&mut self) -> Result<(Values, bool)> {
-        self.go_on(BATCH_BYTES)
+    /// Gives the paused query's reader its next batch.
+    pub fn next_batch(&mut self, confirmed: impl Confirmation) {
+        self.hand_over(BATCH_BYTES, confirmed);
     }
 
-    fn go_on(&mut self, pause_at: usize) -> Result<(Values, bool)> {
-        let statement = self.paused.as_ref().expect("a query is paused").statement.clone();
+    /// Makes way for another call, by giving it all the rest.
+    pub fn finish_paused(&mut self, confirmed: impl Confirmation) {
+        self.drop_unwanted();
+        if self.paused.is_some() {
+            self.hand_over(usize::MAX, confirmed);
+            self.trace = Default::default();
+        }
+    }
+
+    fn hand_over(&mut self, pause_at: usize, confirmed: impl Confirmation) {
+        let paused = self.paused.as_mut().expect("a query is paused");
+        // Nothing else may tell the reader of an end, since only what is confirmed may reach it.
+        let reader = std::mem::take(&mut paused.remainder);
+        let batch = self.go_on(pause_at);
+        let batch = confirmed(self, batch);
+        if let Some(remainder) = reader.upgrade() {
+            let mut remainder = lock(&remainder);
+            let outcome = batch.map(|rows| remainder.rows.append(rows));
+            remainder.outcome = self.paused.is_none().then_some(outcome);
+        }
+        self.paused.iter_mut().for_each(|paused| paused.remainder = reader.clone());
+    }
+
+    fn go_on(&mut self, pause_at: usize) -> Result<Values> {
+        let paused = self.paused.as_ref().expect("a query is paused");
+        let (statement, is_interrupted) = (paused.statement.clone(), paused.is_interrupted);
         let (mut rows, max_size) = (Values::default(), self.options.max_result_bytes);
-        let outcome = self.attempt(false, |_| statement.0.go_on(&mut rows, max_size, pause_at));
+        let outcome = self.attempt(false, |_| match is_interrupted {
+            true => Err(Error::sqlite(code::INTERRUPT)),
+            false => statement.0.go_on(&mut rows, max_size, pause_at),
+        });
         if matches!(outcome, Ok(Stepped::Paused)) {
-            return Ok((rows, false));
+            return Ok(rows);
         }
         statement.0.reset();
         self.paused = None;
-        match outcome {
-            Ok(_) => self.follow(&StatementKind::Query).map(|()| (rows, true)),
-            Err((error, is_fatal)) => Err(self.after_error(&StatementKind::Query, error, is_fatal)),
-        }
-    }
-
-    /// Makes way for another call. `confirmed` has an error vouched for, before the query's reader may see it.
-    pub fn finish_paused(&mut self, confirmed: impl FnOnce(&mut Self, Error) -> Error) {
-        self.drop_unwanted();
-        let Some(remainder) = self.paused.as_ref().and_then(|it| it.remainder.upgrade()) else {
-            return;
-        };
-        let outcome = self.go_on(usize::MAX).map_err(|error| confirmed(self, error));
-        let mut remainder = lock(&remainder);
-        remainder.outcome = Some(outcome.map(|(rows, _)| remainder.rows.append(rows)));
-        self.trace = Default::default();
+        self.conclude(&StatementKind::Query, outcome.map(|_| rows))
     }
 
     /// Ends a paused query whose reader has gone.

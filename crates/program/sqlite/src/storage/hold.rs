@@ -39,6 +39,12 @@ pub struct Hold {
     pub only_deletes: Option<bool>,
     /// Whether the mesh has confirmed the snapshot during this call.
     is_confirmed: bool,
+    /// Whether this call has taken a snapshot, for which no earlier call's gate vouches.
+    has_new_snapshot: bool,
+    /// Whether the statement in progress has handed a commit to the volume.
+    statement_has_committed: bool,
+    /// The next commit rebuilds an index that other connections must compare again.
+    pub outdates_reviews: bool,
     /// The ack of this call's last commit, if nothing has run since.
     last_ack: Option<Ack>,
     /// How much this call has committed, if anything.
@@ -70,6 +76,9 @@ impl Hold {
             replacement: None,
             only_deletes: None,
             is_confirmed: false,
+            has_new_snapshot: false,
+            statement_has_committed: false,
+            outdates_reviews: false,
             last_ack: None,
             sent_bytes: None,
             unacked_bytes: 0,
@@ -77,11 +86,12 @@ impl Hold {
     }
 
     pub fn start_call(&mut self) {
-        (self.is_confirmed, self.last_ack) = (false, None);
+        (self.is_confirmed, self.has_new_snapshot, self.last_ack) = (false, false, None);
         (self.sent_bytes, self.unacked_bytes) = (None, 0);
     }
 
     pub fn start_statement(&mut self) -> Result<(), Error> {
+        self.statement_has_committed = false;
         match self.last_ack.take() {
             Some(ack) if self.unacked_bytes > MAX_UNACKED_BYTES => {
                 self.unacked_bytes = 0;
@@ -93,6 +103,15 @@ impl Hold {
 
     pub fn sent_bytes(&self) -> Option<usize> {
         self.sent_bytes
+    }
+
+    pub fn statement_has_committed(&self) -> bool {
+        self.statement_has_committed
+    }
+
+    /// Whether this call has read or written anything that an earlier call's gate did not cover.
+    pub fn has_news(&self) -> bool {
+        self.has_new_snapshot || self.sent_bytes.is_some()
     }
 
     /// Succeeds once the mesh has confirmed this instance, and acked every write so far.
@@ -141,7 +160,7 @@ impl Hold {
                 return Err(LockRefusal::Outdated);
             }
             self.contents = Some(contents);
-            (self.is_confirmed, self.last_ack) = (false, None);
+            (self.is_confirmed, self.has_new_snapshot, self.last_ack) = (false, true, None);
         }
         Ok(())
     }
@@ -202,23 +221,27 @@ impl Hold {
         let shared = self.shared.clone();
         let mut known = shared.provenance.known();
         let old = shared.stamp(&mut known)?;
-        let sent =
-            match self.replacement.filter(|new| *new != old || !new.is_checked || new.is_rebuilt) {
-                Some(new) => {
-                    shared.provenance.start_generation(&mut known);
-                    let sent = self.contents_to_change()?.commit(new, is_deletion)?;
-                    known.stamp = Some(new);
-                    sent
-                }
-                None => {
-                    drop(known);
-                    self.contents_to_change()?.commit(old, is_deletion)?
-                }
-            };
+        let sent = match self.replacement.filter(|new| *new != old || new.needs_a_review()) {
+            Some(new) => {
+                shared.provenance.start_generation(&mut known);
+                let sent = self.contents_to_change()?.commit(new, is_deletion)?;
+                known.stamp = Some(new);
+                sent
+            }
+            None if self.outdates_reviews => {
+                self.generation = Some(shared.provenance.outdate_reviews(&mut known));
+                self.contents_to_change()?.commit(old, is_deletion)?
+            }
+            None => {
+                drop(known);
+                self.contents_to_change()?.commit(old, is_deletion)?
+            }
+        };
         if let Some(sent) = sent {
             // A rebuild changes nothing that the program could be in doubt about.
             if !shared.provenance.is_rebuilding() {
                 *self.sent_bytes.get_or_insert(0) += sent.bytes;
+                self.statement_has_committed = true;
             }
             self.unacked_bytes += sent.bytes;
             (self.last_ack, self.is_confirmed) = (Some(sent.ack), false);

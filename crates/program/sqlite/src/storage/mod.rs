@@ -23,6 +23,6 @@ pub use block::BLOCK;
 pub use hold::{Hold, LockRefusal};
 pub use journal::RollbackJournal;
 pub use namespace::Namespace;
-pub use provenance::{REBUILD_ON_DISK, ReviewProgress};
+pub use provenance::{IndexFunctions, REBUILD_ON_DISK, ReviewProgress};
 pub use scratch::Scratch;
 pub use stamp::WriterStamp;

@@ -39,8 +39,16 @@ pub struct Known {
 pub struct ReviewProgress {
     /// The computed indexes and FTS tables that are still to be checked, once they are listed. It only shrinks.
     pub unchecked: Option<BTreeSet<CString>>,
-    /// Those that hold what the program's stand-in for a built-in function computes.
-    pub checked_by_stand_in: BTreeSet<CString>,
+    /// Those that have been compared, each with the functions that found it sound.
+    pub sound: BTreeSet<(CString, IndexFunctions)>,
+}
+
+/// What one connection computes an index with.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum IndexFunctions {
+    BuiltIn,
+    /// A function of the program's has the name of a built-in one.
+    StandIn,
 }
 
 impl ReviewProgress {
@@ -88,5 +96,11 @@ impl Provenance {
     pub fn start_generation(&self, known: &mut Known) {
         known.progress = ReviewProgress::default();
         self.generation.fetch_add(1, SeqCst);
+    }
+
+    /// The same for a database that stays, so that what is checked stays so. It returns the new generation.
+    pub fn outdate_reviews(&self, known: &mut Known) -> u64 {
+        known.progress.sound.clear();
+        self.generation.fetch_add(1, SeqCst) + 1
     }
 }

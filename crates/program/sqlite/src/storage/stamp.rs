@@ -19,6 +19,7 @@ const IS_CHECKED: u32 = 1 << 29;
 const WAS_MENDED: u32 = 1 << 28;
 const HAS_SHORT_FLOATS: u32 = 1 << 27;
 const IS_REBUILT: u32 = 1 << 26;
+const HAS_STAND_INS: u32 = 1 << 25;
 /// From this version on, SQLite turns a real number into 17 digits of text, not 15.
 const FIRST_WITH_LONG_FLOATS: u32 = 3_052_000;
 
@@ -26,9 +27,11 @@ const FIRST_WITH_LONG_FLOATS: u32 = 3_052_000;
 pub struct WriterStamp {
     /// Every index holds what this SQLite computes.
     pub is_checked: bool,
-    /// An index was rebuilt by the built-in functions. The program may have its own
-    /// under the same names, on a connection that had not been opened yet.
+    /// An index may hold what the built-in functions compute, and not what the program's own under the
+    /// same names do. A connection that has those compares it again.
     pub is_rebuilt: bool,
+    /// The reverse: a connection with the built-in functions compares it again.
+    pub has_stand_ins: bool,
     /// It keeps the digits that it was written with, so that its views, keys and checks mean the same.
     pub has_short_floats: bool,
 }
@@ -46,6 +49,7 @@ impl WriterStamp {
             return Self {
                 is_checked,
                 is_rebuilt: has(IS_REBUILT | WAS_MENDED),
+                has_stand_ins: has(HAS_STAND_INS),
                 has_short_floats: has(HAS_SHORT_FLOATS),
             };
         }
@@ -53,14 +57,20 @@ impl WriterStamp {
         Self {
             is_checked: is_empty,
             is_rebuilt: false,
+            has_stand_ins: false,
             has_short_floats: !is_empty && field < FIRST_WITH_LONG_FLOATS,
         }
+    }
+
+    pub fn needs_a_review(self) -> bool {
+        !self.is_checked || self.is_rebuilt || self.has_stand_ins
     }
 
     pub fn to_bytes(self) -> [u8; 4] {
         let flags = [
             (self.is_checked, IS_CHECKED),
             (self.is_rebuilt, IS_REBUILT),
+            (self.has_stand_ins, HAS_STAND_INS),
             (self.has_short_floats, HAS_SHORT_FLOATS),
         ];
         let set = flags.iter().filter(|(is_set, _)| *is_set).map(|(_, flag)| flag);

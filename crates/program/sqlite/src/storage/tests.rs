@@ -344,3 +344,22 @@ impl Disk for CountedReads {
         self.0.read_block(file, at, length, hash)
     }
 }
+
+#[test]
+fn a_restore_is_no_deletion_though_one_was_rolled_back_before_it() {
+    let Rig { mesh, disk, volume, db } = Rig::launch(MemoryMesh::new(1), MemoryDisk::default());
+    let fill = "CREATE TABLE t AS WITH RECURSIVE n (k) AS (SELECT 1 UNION ALL SELECT k + 1 FROM n LIMIT 2000)
+        SELECT k, printf('%.300c', 'a') AS v FROM n";
+    db.execute_batch(fill).unwrap();
+    let image = db.serialize("main").unwrap();
+    db.execute_batch("UPDATE t SET v = upper(v)").unwrap();
+    volume.close().wait().unwrap();
+    let (timeout, spills) = (std::time::Duration::from_secs(600), SpillLimits::scaled_to(2 << 20));
+    let options = Options { timeout, spills, ..Options::default() };
+    let disk = ClaimedRoom(disk, Arc::default());
+    let volume = blocking::Volume::open(mesh.launch("v"), disk, mesh.link(), options).unwrap();
+    let db = open(volume.pipelined(), "db").unwrap();
+    db.execute_batch("BEGIN; DELETE FROM t WHERE k = 1; ROLLBACK").unwrap();
+    let refusal = db.restore(&image).unwrap_err().to_string();
+    assert!(!refusal.contains("delete fewer rows"), "{refusal}");
+}

@@ -230,3 +230,11 @@ fn a_script_that_commits_faster_than_the_mesh_acks_waits_for_it() {
     let sent = one::<i64>(&launch.db, "SELECT count(*) - 1 FROM t");
     assert!(sent < 10, "{sent} commits did not wait");
 }
+
+/// SQLite would keep every changed page in its own heap.
+#[test]
+fn a_journal_in_sqlites_own_memory_is_not_taken_up() {
+    let launch = Launch::new();
+    assert_eq!(one::<String>(&launch.db, "PRAGMA journal_mode = MEMORY"), "delete");
+    assert_eq!(one::<String>(&launch.db, "PRAGMA journal_mode = TRUNCATE"), "truncate");
+}

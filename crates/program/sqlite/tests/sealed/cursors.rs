@@ -113,3 +113,36 @@ fn no_row_comes_out_of_a_fenced_instance_and_a_closure_can_return_its_rows() {
     launch.take_over();
     assert_eq!(launch.db.stream("SELECT * FROM big", &[]).unwrap_err().code(), Code::Fenced);
 }
+
+#[test]
+fn rows_from_a_snapshot_that_is_taken_after_the_first_batch_are_confirmed_too() {
+    for is_finished_by_another_call in [false, true] {
+        let schema = "CREATE VIRTUAL TABLE texts USING fts5 (v); INSERT INTO texts VALUES ('old')";
+        let launch = Launch::with_schema(PATIENT, schema);
+        let words = "CREATE VIRTUAL TABLE temp.words USING fts5vocab (main, texts, row)";
+        launch.db.execute_batch(words).unwrap();
+        let sql = "WITH n (k) AS (SELECT 1 UNION ALL SELECT k + 1 FROM n LIMIT 1500)
+            SELECT zeroblob(1000) FROM n UNION ALL SELECT term FROM words";
+        let rest = launch.db.stream(sql, &[]).unwrap().1.unwrap();
+        launch.take_over();
+        if is_finished_by_another_call {
+            launch.db.limit(0, -1).unwrap();
+        }
+        assert_eq!(rest.fetch().map(drop).map_err(|error| error.code()), Err(Code::Fenced));
+    }
+}
+
+#[test]
+fn an_interrupt_between_two_batches_stops_the_query_and_no_later_call() {
+    for calls_first in [false, true] {
+        let (launch, _) = launch(0);
+        let rows = query(&launch.db);
+        launch.db.interrupt();
+        if calls_first {
+            assert_eq!(one::<i64>(&launch.db, "SELECT count(*) FROM big"), ROWS);
+        }
+        let stopped = keys(rows).pop().unwrap().unwrap_err();
+        assert!(stopped.to_string().contains("interrupted"), "{stopped}");
+        assert_whole(query(&launch.db));
+    }
+}

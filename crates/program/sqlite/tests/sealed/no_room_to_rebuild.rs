@@ -228,3 +228,27 @@ fn one_that_has_no_content_keeps_its_words() {
         assert_eq!(one::<i64>(&db, SEARCH), 1, "{module} {content}");
     }
 }
+
+/// SQLite commits the sealed database first. Emptying a temporary journal then fails for room.
+#[test]
+fn a_commit_that_was_sent_fails_only_in_doubt() {
+    let rows = |count: usize| {
+        format!(
+            "WITH n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {count})
+             SELECT randomblob(1000) AS v FROM n"
+        )
+    };
+    let file = plain_file(|plain| plain.execute_batch("CREATE TABLE paid (v)").unwrap());
+    let (launch, _) = on_small_disk(&file, 200 << 20);
+    let (staging, summary) = (rows(97_000), rows(1800));
+    let script = format!(
+        "PRAGMA temp.cache_size = -1000000; CREATE TEMP TABLE staging AS {staging};
+         ATTACH '' AS side; PRAGMA side.cache_size = 10; BEGIN; INSERT INTO paid VALUES (1);
+         UPDATE staging SET v = randomblob(1000); CREATE TABLE side.summary AS {summary}"
+    );
+    launch.db.execute_batch(&script).unwrap();
+    let error = launch.db.run_together([("COMMIT", Vec::new())]).unwrap().remove(0).unwrap_err();
+    assert_eq!(fate(&error), (Code::TooLarge, true, false));
+    assert_eq!(launch.db.end(true), Err(error));
+    assert_eq!(one::<i64>(&launch.connect(), "SELECT count(*) FROM paid"), 1);
+}

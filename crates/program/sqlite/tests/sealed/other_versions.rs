@@ -206,16 +206,35 @@ fn an_index_on_the_programs_stand_in_for_a_built_in_function_ends_up_as_that_com
     }
 }
 
-/// A documented limit: as in any SQLite, an index needs the same functions on every connection.
 #[test]
-fn a_connection_without_the_stand_in_misses_what_that_has_indexed() {
+fn a_stand_in_on_one_connection_makes_no_connection_miss_a_row() {
     let schema = "CREATE TABLE t (v); CREATE INDEX i ON t (upper(v)); INSERT INTO t VALUES ('é')";
-    let launch = Launch::new();
-    launch.db.restore(&plain_file(|plain| plain.execute_batch(schema).unwrap())).unwrap();
-    let upper = |it: &[ValueRef]| Ok(String::column_result(it[0])?.to_uppercase());
-    launch.db.create_scalar_function("upper", 1, true, upper).unwrap();
-    let find = "SELECT count(*) FROM t WHERE upper(v) = upper('é')";
-    assert_eq!([&launch.db, &launch.connect()].map(|db| one::<i64>(db, find)), [1, 0]);
+    let (mesh, disk) = (MemoryMesh::new(1), MemoryDisk::default());
+    let connect = |volume: &Volume| {
+        let [own, plain] = [(); 2].map(|()| tallyguard_sqlite::open(volume, NAME).unwrap());
+        let upper = |it: &[ValueRef]| Ok(String::column_result(it[0])?.to_uppercase());
+        own.create_scalar_function("upper", 1, true, upper).unwrap();
+        [own, plain]
+    };
+    let found = |both: &[Connection; 2]| {
+        both.each_ref()
+            .map(|db| one::<i64>(db, "SELECT count(*) FROM t WHERE upper(v) = upper('é')"))
+    };
+    let volume = new_volume(&mesh, &disk);
+    store(&volume, NAME, &plain_file(|plain| plain.execute_batch(schema).unwrap()));
+    let (both, stored) = (connect(&volume), volume.scan("").wait().unwrap());
+    assert_eq!([found(&both), found(&both)], [[1, 1]; 2]);
+    assert!(volume.scan("").wait().unwrap() == stored, "a read has changed the index");
+
+    // Each write has the index rebuilt for its own connection, in this launch and for the next.
+    for (rows, writer) in (2..).zip([1, 0, 0, 1, 0]) {
+        both[writer].execute_batch("INSERT INTO t VALUES ('é')").unwrap();
+        assert_eq!(found(&both), [rows; 2]);
+        assert_intact(&both[writer]);
+    }
+    let mut next = connect(&new_volume(&mesh, &disk));
+    next.reverse();
+    assert_eq!(found(&next), [6; 2]);
 }
 
 #[test]
