@@ -4,6 +4,7 @@ engine = sqlalchemy.create_engine("sqlite+tallyguard:///site", connect_args={"vo
 """
 
 from collections.abc import Callable
+from functools import wraps
 from typing import Any, TypeVar, cast
 from weakref import WeakKeyDictionary
 
@@ -118,6 +119,24 @@ class Dialect(SQLiteDialect_pysqlite):
 def _put_in_doubt(context: ExceptionContext) -> None:
     """The statement may be a hook's, or a second database's, within a `commit` that has saved."""
     put_in_doubt(context.original_exception)
+
+
+def _put_failures_in_doubt(owner: type, name: str) -> None:
+    """A hook may call the volume itself, and no event of SQLAlchemy's sees what a hook raises."""
+    method = getattr(owner, name)
+
+    @wraps(method)
+    def doubting(*arguments: Any, **options: Any) -> Any:
+        with after_a_write():
+            return method(*arguments, **options)
+
+    setattr(owner, name, doubting)
+
+
+# Each runs hooks after a commit. A block of `begin` ends with the close.
+_put_failures_in_doubt(SessionTransaction, "commit")
+_put_failures_in_doubt(Session, "close")
+_put_failures_in_doubt(Connection, "close")
 
 
 @event.listens_for(Pool, "checkout")
