@@ -2,6 +2,7 @@
 //! `counter: u64, counter - acked: u32 (0: none), inventory's length: u32 (0: none), inventory`.
 
 use crate::{Damage, Inventory};
+use tallyguard_protocol::cipher::TAG_LEN;
 
 /// What anyone can read of a record. Believe it once the record's digest is a head or leads to one, its tag
 /// has been checked, or its owner has vouched for it.
@@ -19,6 +20,8 @@ pub struct Clear {
 impl Clear {
     /// Its length with no inventory.
     pub const FIXED_LEN: usize = 16;
+    /// The length of a whole record that [only proves an ack](crate::Scanned::is_ack_proof).
+    pub const ACK_PROOF_LEN: usize = crate::block::FRAMING_LEN + Self::FIXED_LEN + TAG_LEN;
 
     /// Whether a record with this `counter` can name that earlier write as `acked`.
     pub fn can_name(counter: u64, acked: u64) -> bool {

@@ -25,6 +25,7 @@ pub struct LogScanner {
     /// Of the record so far.
     hasher: blake3::Hasher,
     position: u64,
+    record_start: u64,
     start: Option<Digest>,
     /// Of the last record, or else of the header's digest.
     counter: u64,
@@ -54,6 +55,9 @@ pub struct Scanned {
     pub acked: Option<u64>,
     /// Whether it has an inventory of its own.
     pub has_inventory: bool,
+    /// It has no entries, no inventory and only one counter. Its writer has left it to prove `acked`, and never
+    /// advances to it.
+    pub is_ack_proof: bool,
     /// How many of the bytes after its framing are in the clear.
     pub clear_len: usize,
     /// The log, up to this record's end.
@@ -82,6 +86,7 @@ impl LogScanner {
             kept: Vec::new(),
             hasher: blake3::Hasher::new(),
             position: 0,
+            record_start: 0,
             start: None,
             counter: 0,
             inventory: None,
@@ -172,6 +177,7 @@ impl LogScanner {
 
     fn begin_record(&mut self, before: Digest) {
         (self.part, self.missing) = (LogPiece::Framing, FRAMING_LEN);
+        self.record_start = self.position;
         (self.hasher, self.counter) = (self.chain.hasher(before), counter_of(before));
         self.kept.clear();
         self.kept.shrink_to(HEADER_LEN);
@@ -186,8 +192,10 @@ impl LogScanner {
         let inventory = inventory.filter(|_| is_in_order).ok_or(Damage::Unsealed)?;
         let (digest, clear_len) = (labelled(counter, self.hasher.finalize()), clear.len());
         let log = Listed { file: self.log, length: self.position, hash: Hash(digest.0) };
+        let is_bare = self.position - self.record_start == Clear::ACK_PROOF_LEN as u64;
+        let is_ack_proof = is_bare && counter == self.counter + 1;
         self.inventory = Some(inventory.clone());
         self.begin_record(digest);
-        Ok(Scanned { digest, acked, has_inventory, clear_len, log, inventory })
+        Ok(Scanned { digest, acked, has_inventory, is_ack_proof, clear_len, log, inventory })
     }
 }

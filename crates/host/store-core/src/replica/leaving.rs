@@ -107,9 +107,9 @@ impl Replica {
         let mut live =
             self.files.iter().filter(|it| it.0.kind == FileKind::Log && it.0.counter >= epoch);
         let is_passed =
-            |sealed| sealed <= counter_of(head) || Bug::StoreLeavesPastTheHead.is_planted();
+            |write| write <= counter_of(head) || Bug::StoreLeavesPastTheHead.is_planted();
         live.all(|(_, kept)| {
-            kept.unread.is_none() && kept.index.as_ref().is_none_or(|it| is_passed(it.sealed))
+            kept.unread.is_none() && kept.index.as_ref().is_none_or(|it| is_passed(it.last_write))
         })
     }
 

@@ -19,6 +19,8 @@ pub(super) struct LogIndex {
     records: VecDeque<IndexedRecord>,
     /// Of the last record.
     pub sealed: u64,
+    /// Of the last that an advance could name.
+    pub last_write: u64,
     /// The counters of the last record that could be an owner's, and of the write that it calls acked.
     plausible: u64,
     pub acked: u64,
@@ -42,6 +44,7 @@ impl LogIndex {
             length: 0,
             records,
             sealed: 0,
+            last_write: 0,
             plausible: 0,
             acked: 0,
             is_broken: false,
@@ -76,7 +79,7 @@ impl LogIndex {
     }
 
     pub fn add(&mut self, record: Scanned) {
-        let Scanned { digest, acked, log, inventory, .. } = record;
+        let Scanned { digest, acked, log, inventory, is_ack_proof, .. } = record;
         // With no key the store cannot check a tag, and one rotten counter would freeze it for ever. But an
         // owner calls only an earlier record acked, and seals none more than a window past that.
         let (counter, earlier) =
@@ -87,6 +90,7 @@ impl LogIndex {
             (self.plausible, self.acked) = (counter, self.acked.max(acked.unwrap_or(0)));
         }
         self.sealed = counter;
+        self.last_write = if is_ack_proof { self.last_write } else { counter };
         self.records.push_back(IndexedRecord { digest, end: log.length, inventory });
     }
 

@@ -281,6 +281,20 @@ fn a_spare_stays_while_an_advance_may_rest_on_its_receipt() {
     assert_eq!(world.files(spare), []);
 }
 
+#[test]
+fn the_proof_of_an_ack_keeps_no_spare() {
+    let (mut world, mut owner, home, spare) = standing_in();
+    let appends = Vec::from_iter(owner.pen().record(0).into_iter().map(ToStore::Append));
+    let proof = owner.pen().digest;
+    assert!(world.gather(&mut owner, &appends, proof, SECOND));
+    world.wait(SECOND);
+    assert!(world.fleet.shelf(spare).verify(world.volume, proof).is_ok());
+    world.end(owner);
+    world.start(home);
+    world.wait(10 * PERIODS.look);
+    assert_eq!(world.files(spare), []);
+}
+
 #[cfg(debug_assertions)]
 #[test]
 fn leaving_too_soon_is_caught() {

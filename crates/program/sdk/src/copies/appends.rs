@@ -10,6 +10,7 @@
 //! A store's word counts only while the link that it came on lasts, since the store may then have lost its disk.
 //! And a finished file is kept until a record that lists it has its receipts. No store mends an unlisted file,
 //! so two zones could lose it one after the other, and no record would ever get a receipt again.
+//! The same goes for the proof of an ack, which is past the head, and which the next record follows.
 
 use super::links::{CopiesOutput, GroupLinks, LinkUse, StoreLinkId, StoreSet};
 use super::send_queue::weight_of;
@@ -48,6 +49,7 @@ struct AwaitedAppend {
     ends: Ends,
     /// If it is a record that has one.
     inventory: Option<Box<Inventory>>,
+    is_ack_proof: bool,
     reply: DiskReply,
     confirmed: StoreSet,
     ticks_without: u8,
@@ -82,6 +84,7 @@ impl AppendQuorums {
             file,
             end,
             ends,
+            is_ack_proof: record.is_some() && bytes.len() == Clear::ACK_PROOF_LEN,
             inventory: record.and_then(|clear| clear.inventory).map(Box::new),
             reply,
             confirmed,
@@ -193,7 +196,7 @@ impl AppendQuorums {
             let is_over = match append.ends {
                 Ends::Nothing => false,
                 Ends::File(_) => Bug::FiledFileIsLetGo.is_planted(),
-                Ends::State(_) => true,
+                Ends::State(_) => !append.is_ack_proof,
             };
             if is_over {
                 self.unsettled.retain(|it| it.1.file != append.file && !is_listed(it.1.file));

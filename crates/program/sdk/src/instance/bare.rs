@@ -38,7 +38,7 @@ pub(crate) struct BareInstance {
     phase: Phase,
     /// Its holder can search its storage for a [`Renewal`], and go on under a new epoch.
     may_renew: bool,
-    /// Meanwhile the owner takes calls, but starts nothing on its storage and acks nothing.
+    /// Meanwhile the owner takes calls, but gives its storage no write and acks nothing.
     pub(super) renewal: Option<Box<Renewal>>,
     /// Its files are damaged, so its memory may have the last sound copy of the state.
     pub(super) has_the_last_copy: bool,
@@ -312,6 +312,8 @@ impl BareInstance {
             }
             Phase::Owning => match &mut self.renewal {
                 Some(_) if self.ownership.has_failed() => Err(Error::Recovered),
+                // The storage may be leaving proof of an ack that the answer will show to be lost.
+                Some(renewal) if !renewal.has_heard() && !storage_is_idle => Ok(()),
                 Some(renewal) => {
                     renewal.send(channel, outputs);
                     Ok(())

@@ -2,7 +2,7 @@
 
 use crate::disk::{DiskOp, FileName};
 use crate::format::reader::Reader;
-use tallyguard_layout::Witness;
+use tallyguard_layout::{Clear, Witness};
 
 const READ_BYTES: usize = 1 << 20;
 
@@ -40,8 +40,8 @@ impl Cursor {
         }
     }
 
-    /// Whether the file may go on past the last block that was opened.
-    pub fn has_unopened_bytes(&self) -> bool {
-        self.may_have_more || self.offset > self.reader.position()
+    /// Whether the file may go on past the last block that was opened, by more than the proof of that one's ack.
+    pub fn has_a_tail(&self) -> bool {
+        self.may_have_more || self.offset > self.reader.position() + Clear::ACK_PROOF_LEN as u64
     }
 }

@@ -275,7 +275,7 @@ impl Loader {
             }
         }
         let mut source = Source::of(&cursor.reader);
-        source.has_tail = cursor.has_unopened_bytes();
+        source.has_tail = cursor.has_a_tail();
         self.replay.loaded.sources.push(source);
         self.replay.loaded.end = Some((self.replay.reached, cursor.reader.bookmark()));
         if self.replay.reached == self.head.digest {

@@ -1,5 +1,7 @@
 //! The owner's files: writes queue up, and each batch becomes one sealed record and one sync.
 
+mod ack_proof;
+
 use super::batch::{BATCH_WRITES, Batch};
 use super::boot::DiskCheck;
 use super::budget::{DiskBudget, has_too_many_files};
@@ -16,6 +18,7 @@ use crate::format::chain::unlogged;
 use crate::format::writer::RecordWriter;
 use crate::store::{Store, StorePage};
 use crate::{Error, SpillLimits};
+use ack_proof::AckProofs;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
@@ -32,6 +35,7 @@ enum Task {
     /// The first record of this log.
     NewLog(FileName),
     Record,
+    AckProof,
     Piece,
     SpillPiece,
     /// Looking for another volume's files.
@@ -60,6 +64,7 @@ pub(super) struct Log {
     tip: Digest,
     /// None until the first write after the claim.
     pub writer: Option<Box<RecordWriter>>,
+    proofs: AckProofs,
     /// What the tip rests on, beside that log.
     listed: Vec<Listed>,
     /// The last of those, until the first record is sealed.
@@ -148,6 +153,7 @@ impl Log {
             backlog_bytes: 0,
             tip: claimed.digest,
             writer: None,
+            proofs: AckProofs::default(),
             listed: loaded.sources.iter().map(Source::listed).collect(),
             short_log,
             files,
@@ -188,6 +194,9 @@ impl Log {
         self.epoch = ownership.epoch();
         if let Some(writer) = self.writer.take_if(|_| is_idle) {
             self.listed.push(writer.listed(self.tip));
+        }
+        if is_idle {
+            self.end_before_the_proofs();
         }
         self.layers.as_mut().is_none_or(|layers| layers.begin_epoch(ownership.acked(), store))
     }
@@ -334,7 +343,8 @@ impl Log {
         }
         self.tip_only_deletes = only_deletes;
         self.tip_may_fill_the_disk = only_frees || only_deletes && first == self.epoch + 1;
-        let inventory = self.inventory_at(last, acked, store);
+        self.proofs.note_record(acked);
+        let inventory = self.inventory_at(last, acked, entry_bytes == 0, store);
         let runs = inventory.as_ref().map(|_| store.runs().encode()).unwrap_or_default();
         self.list_bytes = if inventory.is_some() { runs.len() } else { self.list_bytes };
         let clear = Clear { counter: last, acked: proved, inventory };
@@ -357,14 +367,21 @@ impl Log {
     }
 
     /// The record that ends at `counter` has one if it starts a log, or the files in use have changed.
-    fn inventory_at(&mut self, counter: u64, acked: u64, store: &Store) -> Option<Inventory> {
+    /// So has one that `is_empty`, or stores would take it for the proof of an ack.
+    fn inventory_at(
+        &mut self,
+        counter: u64,
+        acked: u64,
+        is_empty: bool,
+        store: &Store,
+    ) -> Option<Inventory> {
         let has_merged = self.layers.as_deref().is_some_and(LayerFiles::needs_an_inventory);
         let unfinished = match self.checkpoint.as_mut().and_then(|it| it.record_at(counter)) {
             Some(checkpoint) => {
                 self.listed = vec![checkpoint];
                 None
             }
-            None if self.writer.is_some() && !has_merged => return None,
+            None if self.writer.is_some() && !has_merged && !is_empty => return None,
             None => self.checkpoint.as_ref().map(|checkpoint| checkpoint.file.counter),
         };
         let segment = self.layers.as_ref().and_then(|layers| layers.unfinished().min());
@@ -591,7 +608,10 @@ impl Log {
                 self.is_starting_afresh = false;
                 Ok(false)
             }
-            (Some(Task::Tidying | Task::Removing(_) | Task::Repairing) | None, _) => Ok(false),
+            (
+                Some(Task::AckProof | Task::Tidying | Task::Removing(_) | Task::Repairing) | None,
+                _,
+            ) => Ok(false),
         }
     }
 

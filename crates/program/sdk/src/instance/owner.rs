@@ -57,10 +57,11 @@ impl ServingStore {
         changes.apply_to(&mut self.store);
     }
 
-    /// A healing's own counter is not taken until its advance, so that no read waits for it.
+    /// A healing's own counter is not taken until its advance, and a proof's never, so that no read waits for them.
     fn take_counter(&self, bare: &mut BareInstance) -> u64 {
         let reserved = self.healing.as_ref().map_or(0, |healing| healing.counter);
-        bare.ownership.taken = bare.ownership.taken.max(reserved) + 1;
+        bare.ownership.taken =
+            bare.ownership.taken.max(reserved).max(counter_of(self.log.tip())) + 1;
         bare.ownership.taken
     }
 
@@ -74,6 +75,10 @@ impl ServingStore {
     /// Starts whatever the disk can start. Returns whether it has nothing left to do.
     pub fn drive(&mut self, bare: &mut BareInstance) -> bool {
         if let Some(renewal) = &mut bare.renewal {
+            // The recovery may have lost the last ack, and the renewal then ends this instance. Stores take no append now.
+            if !self.has_copies && self.healing.is_none() && !renewal.has_heard() {
+                self.log.prove_the_ack(&bare.ownership, &mut bare.outputs);
+            }
             if self.log.disk_is_idle()
                 && let Some(Record { digest, .. }) = renewal.begin_search()
             {
@@ -81,7 +86,7 @@ impl ServingStore {
                 let listing = DiskOp::List { head: digest, is_recovered: true };
                 bare.outputs.push_back(Output::Disk(Lane::Main, listing));
             }
-            return false;
+            return self.log.disk_is_idle();
         }
         if std::mem::take(&mut bare.ownership.is_newly_renewed) && !self.begin_epoch(bare) {
             bare.end_on(Err(Error::Recovered));
@@ -121,9 +126,14 @@ impl ServingStore {
             self.log.drive(&bare.ownership, &mut self.store, &mut bare.outputs);
         }
         let ownership = &mut bare.ownership;
-        ownership.note_sealed(counter_of(self.log.tip()));
-        if Bug::AdvanceBeforeLocalSync.is_planted() {
+        let sealed = counter_of(self.log.tip());
+        // Past the last write there are only proofs.
+        ownership.note_sealed(sealed.min(ownership.taken));
+        if Bug::AdvanceBeforeLocalSync.is_planted() && sealed <= ownership.taken {
             ownership.advance(self.log.announce());
+        }
+        if ownership.wants_proof() && self.log.backlog.is_empty() {
+            self.log.prove_the_ack(ownership, &mut bare.outputs);
         }
         if ownership.watermarks.destroyed && self.log.is_idle() {
             self.log.remove_all(&self.store, &mut bare.outputs);
@@ -131,7 +141,9 @@ impl ServingStore {
         {
             self.log.close(&mut bare.outputs);
         }
+        // Nothing that was acked rests on a proof, so stores that are away must not fail a close.
         self.log.is_idle()
+            || self.has_copies && self.log.is_proving() && ownership.has_waited_for_proof()
     }
 
     /// No record of the old epoch can be acked any more. So unless the head has all that was done, the state is
@@ -169,6 +181,10 @@ impl ServingStore {
         let cause = if self.has_copies { HealingCause::Renewal } else { HealingCause::Damage };
         match &mut self.healing {
             None if is_damaged => self.healing = Some(Healing::begin(cause, bare)),
+            // The head's files are sound, so a new launch can read and delete where this one could only wait.
+            Some(healing) if is_set_back && healing.cause == HealingCause::Renewal => {
+                bare.ownership.fail(Error::Recovered, None);
+            }
             Some(healing) if is_damaged || is_set_back => {
                 healing.cause = if is_damaged { cause } else { healing.cause };
                 healing.set_back(!is_damaged, bare);
@@ -183,6 +199,12 @@ impl ServingStore {
 
     fn finish_task(&mut self, lane: Lane, result: DiskResult, bare: &mut BareInstance) {
         let is_serving = bare.ownership.course == Course::Serve;
+        if lane == Lane::Main
+            && result.as_ref().is_err_and(is_shortage)
+            && self.log.give_up_the_proof()
+        {
+            return;
+        }
         if let Err(error) = &result
             && !self.log.disk_failed(lane, is_serving && is_shortage(error), &mut self.store)
         {

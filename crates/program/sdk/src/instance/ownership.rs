@@ -17,6 +17,8 @@ use tallyguard_protocol::record::{Command, Record, WINDOW};
 const FAILURE_TICKS: u32 = 20;
 /// A watched owner that has heard nothing for this long asks whether it still is the owner.
 const WATCH_TICKS: u32 = 10;
+/// An owner that has had no ack for this long leaves proof of the last. A busier one's next write is that proof.
+const IDLE_TICKS: u8 = 10;
 
 /// Why an owner is about to end. It advances nothing more.
 struct EndReason {
@@ -73,6 +75,10 @@ pub(crate) struct Ownership {
     /// A healing waits for the answer to this one, or a later one.
     inquiry: Option<u64>,
     quiet_ticks: u32,
+    /// Until it counts as idle.
+    busy_ticks: u8,
+    /// For how long a close or a destroy has waited for nothing but the storage.
+    settled_ticks: u8,
     /// How often the volume had moved when the mesh last named this launch as its owner.
     moves: u32,
     failure: Option<Box<EndReason>>,
@@ -130,7 +136,21 @@ impl Ownership {
     fn note_ack(&mut self, digest: Digest) {
         while self.synced.pop_front_if(|it| counter_of(*it) <= counter_of(digest)).is_some() {}
         (self.head, self.untold_ack) = (Some(digest), Some(digest));
-        self.watermarks.acked = counter_of(digest);
+        (self.watermarks.acked, self.busy_ticks) = (counter_of(digest), IDLE_TICKS);
+    }
+
+    /// Whether the storage should now prove the last ack, if it does not already.
+    pub fn wants_proof(&self) -> bool {
+        match self.course {
+            Course::Serve => self.busy_ticks == 0,
+            Course::Close => self.is_settled(),
+            Course::Destroy => false,
+        }
+    }
+
+    /// Whether a close or a destroy has waited long enough for stores to take that proof.
+    pub(super) fn has_waited_for_proof(&self) -> bool {
+        self.settled_ticks >= IDLE_TICKS
     }
 
     pub fn acked(&self) -> u64 {
@@ -196,11 +216,14 @@ impl Ownership {
 
     pub(super) fn wants_tick(&self) -> bool {
         let is_ending = self.course != Course::Serve || self.has_failed();
-        self.demanded.is_some() || self.is_watched || is_ending
+        self.demanded.is_some() || self.is_watched || self.busy_ticks > 0 || is_ending
     }
 
     pub(super) fn tick(&mut self) {
         self.quiet_ticks = self.quiet_ticks.saturating_add(1);
+        self.busy_ticks = self.busy_ticks.saturating_sub(1);
+        let is_ending = self.course != Course::Serve && self.is_settled();
+        self.settled_ticks = if is_ending { self.settled_ticks.saturating_add(1) } else { 0 };
         if let Some(failure) = self.failure.as_mut().filter(|it| it.unconfirmed.is_none()) {
             failure.ticks_left = failure.ticks_left.saturating_sub(1);
         }

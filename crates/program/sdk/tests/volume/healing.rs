@@ -86,7 +86,8 @@ fn an_idle_owner_heals_with_no_call() {
     let (mut rig, owner) = bereft();
     find_damage(&mut rig, owner);
     rig.settle();
-    assert!(!rig.instance(owner).wants_tick());
+    assert!(!rig.instance(owner).is_healing());
+    rig.rest();
     assert_eq!(after_a_power_cut(&mut rig), Ok(content(&[("a", "1")])));
 }
 

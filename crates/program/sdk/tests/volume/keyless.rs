@@ -189,6 +189,12 @@ impl Disk for Listener {
     fn submit(&self, op: DiskOp, done: Completion) {
         self.1.lock().unwrap().extend(match op {
             DiskOp::List { head, .. } => Some(Told::Listing(head)),
+            // How many proofs come depends on how long the owner idles.
+            DiskOp::Append { ref bytes, .. }
+                if bytes.len() == tallyguard_layout::Clear::ACK_PROOF_LEN =>
+            {
+                None
+            }
             DiskOp::Append { ends: Ends::State(digest), .. } => Some(Told::Record(digest)),
             _ => None,
         });

@@ -94,7 +94,7 @@ fn a_closed_log_has_no_padding_and_a_link_in_its_place_is_not_followed() {
     let [log] = &files(dir.path())[..] else { panic!("one write makes one file") };
     assert!(log.metadata().unwrap().len() > 32 << 10);
     volume.close().unwrap();
-    assert_eq!(log.metadata().unwrap().len(), 154);
+    assert_eq!(log.metadata().unwrap().len(), 154 + tallyguard_layout::Clear::ACK_PROOF_LEN as u64);
 
     fs::rename(log, dir.path().join("elsewhere")).unwrap();
     std::os::unix::fs::symlink("elsewhere", log).unwrap();

@@ -122,6 +122,57 @@ fn an_owner_whose_acked_write_was_lost_raises_no_head() {
 }
 
 #[test]
+fn an_owner_that_learns_of_that_loss_before_it_has_idled_leaves_proof_of_it() {
+    let mut rig = Rig::new(0);
+    let owner = rig.boot(0).unwrap();
+    rig.put(owner, "key", "live").unwrap();
+    let old = rig.head();
+    rig.put(owner, "key", "deleted").unwrap();
+
+    recover_at(&mut rig, old);
+    rig.instance(owner).cell_recovered();
+    assert_eq!(end_of(&mut rig, owner), Some(Error::Recovered));
+    assert_eq!(rig.boot(0), Err(Code::MeshBehind));
+}
+
+#[test]
+fn the_first_log_after_a_renewal_does_not_call_a_proof_acked() {
+    let mut rig = Rig::new(0);
+    let owner = rig.boot(0).unwrap();
+    rig.put(owner, "a", "1").unwrap();
+    rig.rest();
+    recover(&mut rig, owner);
+    assert_eq!(end_of(&mut rig, owner), None);
+
+    rig.start_put(owner, "a", "never acked");
+    while rig.step_where(Event::is_disk) {}
+    rig.programs[owner].paused = true;
+    let next = rig.boot(0).unwrap();
+    assert_eq!(rig.content(next), Ok(content(&[("a", "1")])));
+}
+
+#[test]
+fn an_owner_with_no_room_to_write_its_state_afresh_ends_and_the_next_launch_serves() {
+    let mut rig = Rig::new(0);
+    rig.options.checkpoint_after = 1 << 20;
+    let (owner, large) = (rig.boot(0).unwrap(), "v".repeat(50_000));
+    rig.put(owner, "a", &large).unwrap();
+    rig.rest();
+    recover_unseen(&mut rig);
+    let ticket = rig.start_put(owner, "b", "in doubt");
+    rig.settle();
+    let files = rig.files(0);
+    rig.capacity = Some(rig.disks[0].used() + 10_000);
+
+    rig.instance(owner).cell_recovered();
+    assert_eq!(end_of(&mut rig, owner), Some(Error::Recovered));
+    assert!(rig.wait(owner, ticket).is_err_and(|it| it.in_doubt()));
+    assert!(rig.overflows > 0 && rig.files(0) == files);
+    let next = rig.boot(0).unwrap();
+    assert_eq!(rig.content(next), Ok(content(&[("a", &large)])));
+}
+
+#[test]
 fn an_owner_that_slept_through_a_takeover_is_fenced() {
     let mut rig = Rig::new(0);
     let sleeper = rig.boot(0).unwrap();

@@ -24,7 +24,7 @@ impl SpreadWriter {
         let owner = rig.boot(0).unwrap();
         let mut writer = Self { rig, owner, writes: 0, peak: 0.0 };
         (0..KEYS).for_each(|_| writer.write());
-        writer.rig.rest();
+        writer.rig.settle();
         writer
     }
 

@@ -1,7 +1,7 @@
 //! An honest disk proves what the mesh had acked, so a mesh that has lost writes is not believed.
 
 use crate::forgery::{entry, keyed_digest, seal_version_2};
-use crate::rig::{Content, Life, Rig, VOLUME, content};
+use crate::rig::{Content, Event, Life, Rig, VOLUME, content};
 use rand::Rng;
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::record::{GENERATION_SHIFT, Record, VolumeState};
@@ -52,6 +52,98 @@ fn a_mesh_that_lost_anything_before_the_last_write_is_behind() {
                 assert_eq!(judged(&mut rig, claimed, &files), Err(Code::MeshBehind), "seed {seed}");
             }
         }
+    }
+}
+
+/// Returns the head before the last write too.
+fn owner_after_two_writes(rig: &mut Rig) -> (usize, Record) {
+    let owner = rig.boot(0).unwrap();
+    rig.put(owner, "key", "live").unwrap();
+    let before_last = rig.head();
+    rig.put(owner, "key", "deleted").unwrap();
+    (owner, before_last)
+}
+
+#[test]
+fn an_owner_that_idles_or_closes_proves_its_last_ack_and_makes_no_copy_stale() {
+    for closes in [false, true] {
+        let mut rig = Rig::new(0);
+        let (owner, before_last) = owner_after_two_writes(&mut rig);
+        let (head, copy) = (rig.head(), rig.files(0));
+        if closes {
+            let close = rig.instance(owner).close().unwrap();
+            rig.settle();
+            assert_eq!(rig.instance(owner).outcome(&close), Some(Ok(head.counter)));
+        }
+        rig.rest();
+        rig.cut_power(0);
+        assert_eq!(rig.head(), head);
+        let files = rig.files(0);
+        assert_eq!(judged(&mut rig, before_last, &files), Err(Code::MeshBehind));
+        for files in [files, copy] {
+            assert_eq!(judged(&mut rig, head, &files), Ok(content(&[("key", "deleted")])));
+        }
+    }
+}
+
+#[test]
+fn a_proof_is_left_once_and_writes_go_on_after_it() {
+    let mut rig = Rig::new(0);
+    rig.options.checkpoint_after = 1 << 20;
+    let (owner, _) = owner_after_two_writes(&mut rig);
+    let (acked, appends) = (rig.head().counter, rig.appends);
+    for _ in 0..3 {
+        rig.rest();
+        let (_, read) = rig.start_read(owner);
+        assert_eq!(rig.wait(owner, read), Ok(acked));
+    }
+    assert_eq!(rig.appends, appends + 1);
+    assert_eq!(rig.put(owner, "key", "later"), Ok(acked + 2));
+    let next = rig.boot(0).unwrap();
+    assert_eq!(rig.content(next), Ok(content(&[("key", "later")])));
+}
+
+#[test]
+fn the_last_ack_is_proved_though_a_record_that_was_sealed_before_it_is_never_acked() {
+    let mut rig = Rig::new(0);
+    rig.options.checkpoint_after = 1 << 20;
+    let (owner, _) = owner_after_two_writes(&mut rig);
+    let before_last = rig.head();
+    let last = rig.start_put(owner, "key", "last");
+    while rig.step_where(Event::is_disk) {}
+    rig.start_put(owner, "key", "in doubt");
+    while rig.step_where(|event| !event.is_disk()) {}
+    assert!(rig.wait(owner, last).is_ok());
+
+    rig.loss = 1.0;
+    for _ in 0..100 {
+        while rig.step_where(Event::is_disk) {}
+        rig.instance(owner).tick();
+    }
+    rig.loss = 0.0;
+    let files = rig.files(0);
+    assert_eq!(judged(&mut rig, before_last, &files), Err(Code::MeshBehind));
+}
+
+/// A write may be taken while the proof is under way. It raises no alarm if it is then never acked.
+#[test]
+fn a_proof_that_finds_no_room_fails_nothing() {
+    for (waits, is_acked) in [(false, true), (true, true), (false, false), (true, false)] {
+        let mut rig = Rig::new(0);
+        rig.options.checkpoint_after = 1 << 20;
+        let (owner, _) = owner_after_two_writes(&mut rig);
+        (0..100).for_each(|_| rig.instance(owner).tick());
+        let early = waits.then(|| rig.start_put(owner, "key", "later"));
+        rig.capacity = Some(0);
+        rig.step_where(Event::is_disk);
+        assert_eq!((rig.overflows, rig.capacity.take()), (1, Some(0)));
+
+        let write = early.unwrap_or_else(|| rig.start_put(owner, "key", "later"));
+        while rig.step_where(Event::is_disk) {}
+        assert!(!is_acked || rig.wait(owner, write).is_ok());
+        let (head, files) = (rig.head(), rig.files(0));
+        let value = if is_acked { "later" } else { "deleted" };
+        assert_eq!(judged(&mut rig, head, &files), Ok(content(&[("key", value)])));
     }
 }
 
