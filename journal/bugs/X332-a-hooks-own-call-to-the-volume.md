@@ -1,6 +1,6 @@
 # A hook of SQLAlchemy's plain `commit` that calls the volume itself fails with no doubt
 
-Status: fixed in `transact`, and a stated limit outside it. The wrapper below went with [the dialect's emulation](../foreign-keys-in-sqlalchemy.md#what-replaced-it). `test_a_hooks_own_call_to_the_volume_is_put_in_doubt_only_by_a_closure` shows both.
+Status: fixed. Release 0.7 had dropped the first fix with [the dialect's emulation](../foreign-keys-in-sqlalchemy.md#what-replaced-it), which was a mistake.
 
 Found by: the second tester of volumes. Release 0.5 has it.
 
@@ -22,3 +22,12 @@ call, which would put a failed flush in doubt because a `before_commit` hook had
 **Cost.** Importing the dialect replaces one public method of SQLAlchemy, since no event sees what a commit raises.
 
 **What its tester tried.** A hook's failure is in doubt after savepoints, under `AUTOCOMMIT`, on a bound connection and in `after_transaction_end`. It is no longer so for a session that joined a used connection (X443). X361's script passes.
+
+## Release 0.8
+
+A tester of the promises showed that 0.7 paid twice again. The wrapper is back, without the sets that tracked which session had saved and that caused X443. The dialect already puts every
+failure of the volume in doubt, so the wrapper does the same for all that leaves `SessionTransaction.commit`. It also wraps `Session.close` and `Connection.close`, whose hooks run after the commit of a `begin` block.
+
+**Test.** `test_nor_does_a_hook_that_calls_the_volume`. The test that importing replaces nothing is gone.
+
+**Cost.** A `before_commit` hook's failure is in doubt too, though nothing was saved.

@@ -1,6 +1,6 @@
 # A function that one connection replaces decides an index for all
 
-Status: a documented limit
+Status: fixed
 
 Found by: a tester of release 0.7.
 
@@ -9,6 +9,12 @@ Found by: a tester of release 0.7.
 
 **Cause.** An index holds the results of one function, and nothing in the file says which. A program that replaces `upper` everywhere needs just this rebuild after a plain SQLite has edited its backup.
 
-**Why it stays.** SQLite itself needs an index's functions to be the same on every connection. The manual now says so.
+**Fix.** A verdict on an index now holds only for the functions that gave it. Where stand-ins are involved, an index that differs is set aside for that connection, and no read rebuilds it. A statement that needs it does:
+a write, `REINDEX` or `INDEXED BY`. That commit outdates every other connection's review, and a new bit of the stamp makes those with the built-in function compare again, in later launches too.
 
-**Test.** `a_connection_without_the_stand_in_misses_what_that_has_indexed`, in `crates/sqlite/tests/sealed/other_versions.rs`.
+**What failed.** The first build refused `INDEXED BY` for good, since SQLite gives that error itself. An older test of a program that replaces `upper` everywhere showed it.
+
+**Cost.** Such a program's first write inside a transaction fails, unless it has run `REINDEX`. Connections that differ rebuild the index in turns. An index that our own SQLite built is never compared, so there
+the program must still use the same functions everywhere, as on a plain file.
+
+**Test.** `a_stand_in_on_one_connection_makes_no_connection_miss_a_row`

@@ -1,6 +1,6 @@
 # A `VACUUM` made a large volume look empty
 
-Status: the limit is fixed, and the estimate is a known issue
+Status: fixed
 Found by: a SQLAlchemy service with 1 GB on three copies. It was never released.
 
 **How it showed.** After a migration and a `VACUUM`, `usage` gave 20 MB, and later 0 keys and 0 bytes. Every row was there.
@@ -11,3 +11,18 @@ A temporary file's limit was four times that estimate, or 1 GiB. So a database o
 **Fix.** The limit now goes by the bytes in segments and tables, which are never too few. A better estimate would need each deletion to know whether it hides a value, and so a read.
 
 **Test.** `a_vacuum_fits_though_the_volumes_estimate_of_its_size_is_too_small`
+
+## The estimate
+
+With more than one deletion for 16 values, `usage` now takes 48 evenly spread deletions, reads whether each hides a value, and subtracts that share.
+
+| Option | Verdict |
+|---|---|
+| Count a deletion only against segments whose keys overlap its own | One segment with both a database's pages and a sort's deletions overlaps them all. |
+| Mark a deletion whose value a merge has dropped | It changes the format, and deletions of absent keys stay wrong. |
+| Have merges drop deletions that the filters show to hide nothing | A mistake there revives a key, which is too much to risk for an estimate. It misses the table too. |
+| **Sample** | Chosen. The first build read only each group's first block, and its test showed the bias. |
+
+**Cost.** Such a call walks the tables in memory, and reads up to a few hundred blocks, off the lock. So it can fail as a read does.
+
+**Test.** `usage_counts_only_the_deletions_that_hide_a_value`

@@ -1,0 +1,14 @@
+# The `sql` sample called a saved `COMMIT` rolled back
+
+Status: fixed
+Found by: a tester of the clients
+
+**How it showed.** A transaction also changed a temporary table of about 96 MiB, on a full disk. `COMMIT` answered `rolled_back`, and the next launch had its row.
+
+**Cause.** SQLite commits the sealed database first, and then failed to empty the temporary journal. Only `of_whole_call` put that in doubt, and `run_together` did not use it.
+
+**Fix.** Every statement, paused or not, ends in `SqlSession::conclude`. If that statement has sent a commit, its error is in doubt, even one of SQLite's own. A lone `OR FAIL` statement keeps its constraint's error, since it commits its earlier rows on a plain file too.
+
+**Test.** `a_commit_that_was_sent_fails_only_in_doubt`. It needs the real sizes: with the unit tests' shrunken ones, no size in two searches made the commit fail.
+
+**Cost.** None.
