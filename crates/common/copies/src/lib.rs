@@ -41,6 +41,9 @@ pub const MAX_READS: usize = 256;
 pub const MAX_READ_BYTES: usize = 8 << 20;
 /// The most volumes in one [`ToStore::Offer`] or [`FromStore::Surveyed`].
 pub const MAX_VOLUMES_LISTED: usize = 2048;
+/// A [`ToStore::AskCover`] whose id has this bit asks only whether the peer would give a receipt, for a state that need
+/// not be acked. The peer then looks at no disk. A store of release 0.7 ignores the bit, and answers more slowly.
+pub const SECONDING: u64 = 1 << 63;
 /// How often an owner sends [`ToStore::Beat`].
 pub const BEAT_INTERVAL: Duration = Duration::from_millis(250);
 

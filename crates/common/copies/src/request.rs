@@ -94,7 +94,7 @@ pub enum ToStore {
     },
     /// A peer that wants to give up its copy asks a home the same as `Count`. Answered with `Covered`.
     AskCover {
-        /// The peer's name for this question.
+        /// The peer's name for this question. See also [`SECONDING`](crate::SECONDING).
         id: u64,
         /// The volume.
         volume: VolumeId,

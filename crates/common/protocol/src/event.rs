@@ -83,7 +83,9 @@ impl Event {
     pub fn answered(request: &Request, answer: &Answer) -> Option<Self> {
         let (sender, refused) = (&request.caller.sender, EventKind::Refused);
         let kind = match (answer, request.command) {
-            (_, Command::Alarm(_)) | (Answer::VolumeState(_), Command::HeadForStore) => {
+            (_, Command::Alarm(_))
+            | (Answer::VolumeState(_), Command::HeadForStore)
+            | (Answer::Revocations(_), _) => {
                 return None;
             }
             (Answer::CellFull, _) => refused(Reason::CellFull),

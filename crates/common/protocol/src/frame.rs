@@ -7,6 +7,7 @@ use crate::ids::{Lineage, Mac, MachineTag, OwnerId, ProgramId, VolumeId, prefix}
 use crate::keys::{CellSecret, Secret};
 use crate::manifest::STORE_PROGRAM;
 use crate::record::{Command, Sender, VolumeState};
+use crate::revoked_page::RevokedPage;
 use crate::signed::Untrusted;
 use crate::token::AttestedLaunch;
 use crate::wire::{self, Malformed};
@@ -103,6 +104,8 @@ pub enum Answer {
     MachineRevoked,
     /// The claim is refused, because the volume is new and the operator has not entered it.
     NotEntered,
+    /// Only for a store that has asked for it.
+    Revocations(RevokedPage),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

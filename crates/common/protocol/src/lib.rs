@@ -38,6 +38,7 @@ pub mod order;
 pub mod parking;
 pub mod planted;
 pub mod record;
+pub mod revoked_page;
 pub mod short_reply;
 mod signature_cache;
 pub mod signed;

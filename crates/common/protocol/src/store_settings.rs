@@ -2,9 +2,9 @@
 //! address proves who listens there, and with the rest a host can harm only its own store, as it could anyway.
 
 use crate::cell::CellRef;
-use crate::ids::{Hash, PublicKey};
+use crate::ids::{Hash, MachineTag, PublicKey};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::SocketAddr;
 use std::str::FromStr;
@@ -37,6 +37,9 @@ pub struct HostBriefing {
     pub groups: Vec<Hash>,
     /// Signing keys with a lower serial are retired.
     pub signer_floor: u32,
+    /// The store asks the cells too, but may start while those are away.
+    #[serde(default)]
+    pub revoked: BTreeSet<MachineTag>,
 }
 
 /// Where each machine's store listens. As text it is `KEY=ADDRESS,KEY=ADDRESS`.

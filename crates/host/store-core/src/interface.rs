@@ -1,6 +1,7 @@
 //! What the core takes from its shell, and asks of it.
 
 use crate::{ShelfOp, ShelfReply};
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +10,7 @@ use tallyguard_layout::FileName;
 use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::head_reader::HeadReading;
-use tallyguard_protocol::ids::{PublicKey, VolumeId};
+use tallyguard_protocol::ids::{MachineTag, PublicKey, VolumeId};
 use tallyguard_protocol::store_link::LinkPeer;
 
 /// What a core is started with.
@@ -73,6 +74,8 @@ pub enum StoreInput {
     PeerDown(PublicKey),
     /// The mesh's answer to a [`StoreOutput::ReadHead`].
     Head(HeadReading),
+    /// All the machines that are known to be revoked.
+    Revoked(BTreeSet<MachineTag>),
     /// A job has ended.
     Disk { ticket: JobTicket, result: io::Result<ShelfReply> },
     /// Time has passed. Give the core all else that has come first, or it may take that for silence.

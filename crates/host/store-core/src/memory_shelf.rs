@@ -25,6 +25,7 @@ struct MemoryDirectory {
     files: BTreeMap<FileSlot, Vec<u8>>,
     /// The files that were named or noted as sound.
     hashed: BTreeSet<FileName>,
+    is_unreadable: bool,
 }
 
 impl MemoryShelf {
@@ -68,6 +69,11 @@ impl MemoryShelf {
     /// While it is full, every write fails.
     pub fn set_full(&self, is_full: bool) {
         self.contents().is_full = is_full;
+    }
+
+    /// While that is so, the volume's files are listed as ones that the store may not read.
+    pub fn set_unreadable(&self, volume: VolumeId, is_unreadable: bool) {
+        self.contents().volumes.entry(volume).or_default().is_unreadable = is_unreadable;
     }
 
     /// Inverts one byte, at `offset` modulo the file's length, and tells nobody.
@@ -161,7 +167,11 @@ impl MemoryDirectory {
     fn named(&self) -> impl Iterator<Item = ShelvedFile> {
         self.files.iter().filter_map(|(slot, bytes)| match *slot {
             FileSlot::Named(file) => {
-                let standing = FileStanding::Untouched;
+                let standing = if self.is_unreadable {
+                    FileStanding::Unreadable
+                } else {
+                    FileStanding::Untouched
+                };
                 Some(ShelvedFile { file, length: bytes.len() as u64, standing })
             }
             _ => None,
@@ -174,7 +184,7 @@ impl MemoryDirectory {
         self.hashed.retain(|file| self.files.contains_key(&FileSlot::Named(*file)));
         let judge = |it: ShelvedFile| match it.file.is_segment() && !self.hashed.contains(&it.file)
         {
-            true => ShelvedFile { standing: FileStanding::Foreign, ..it },
+            true => ShelvedFile { standing: it.standing.max(FileStanding::Foreign), ..it },
             false => it,
         };
         self.named().map(judge).collect()

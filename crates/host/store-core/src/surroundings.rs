@@ -5,11 +5,11 @@ use crate::interface::JobPurpose;
 use crate::peers::PeerStores;
 use crate::turns::ChoreTurns;
 use crate::{CoreSettings, JobTicket, LinkNumber, ShelfJob, ShelfOp, StoreOutput, StoreTotals};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 use tallyguard_copies::{FromStore, LinkRefusal, MAX_READ_BYTES, MAX_READS, ToStore};
 use tallyguard_protocol::copied_volume::CopiedVolume;
-use tallyguard_protocol::ids::{Hash, PublicKey, VolumeId};
+use tallyguard_protocol::ids::{Hash, MachineTag, PublicKey, VolumeId};
 
 #[derive(Debug)]
 pub(crate) struct Surroundings {
@@ -28,6 +28,7 @@ pub(crate) struct Surroundings {
     pub signer_serial: u32,
     /// The hashes of the groups that such a manifest may name.
     pub planned_groups: Vec<Hash>,
+    pub revoked: BTreeSet<MachineTag>,
     links: BTreeMap<LinkNumber, CallerLink>,
     /// A volume has lost files, so others may have too.
     pub doubts_the_disk: bool,
@@ -63,6 +64,7 @@ impl Surroundings {
             volumes: 0,
             signer_serial: 0,
             planned_groups: Vec::new(),
+            revoked: BTreeSet::new(),
             links: BTreeMap::new(),
             doubts_the_disk: false,
             last_number: 0,
@@ -71,6 +73,10 @@ impl Surroundings {
 
     pub fn may_be_retired(&self, manifest: &CopiedVolume) -> bool {
         manifest.group_id().signer_serial < self.signer_serial
+    }
+
+    pub fn is_revoked(&self, machine: PublicKey) -> bool {
+        self.revoked.contains(&MachineTag::new(machine))
     }
 
     /// Higher than any before it.

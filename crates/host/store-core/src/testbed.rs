@@ -13,7 +13,7 @@ use std::time::Duration;
 use tallyguard_copies::{FromStore, ToStore};
 use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::head_reader::HeadReading;
-use tallyguard_protocol::ids::{OwnerId, PublicKey};
+use tallyguard_protocol::ids::{MachineTag, OwnerId, PublicKey};
 use tallyguard_protocol::store_link::{LinkPeer, StorePeer};
 use tallyguard_protocol::store_settings::HostBriefing;
 
@@ -196,6 +196,12 @@ impl StoreFleet {
     /// See [`StoreCore::take_briefing`]. It lasts until the store is killed.
     pub fn brief(&mut self, store: usize, briefing: &HostBriefing) {
         self.stores[store].core.iter_mut().for_each(|core| core.take_briefing(briefing));
+    }
+
+    /// See [`StoreInput::Revoked`]. It lasts until the store is killed.
+    pub fn set_revoked(&mut self, now: Duration, store: usize, revoked: BTreeSet<MachineTag>) {
+        self.run_until(now);
+        self.give(store, StoreInput::Revoked(revoked));
     }
 
     /// Its disk, which may be wiped or damaged at any time.

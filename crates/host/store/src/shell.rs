@@ -33,6 +33,8 @@ const READ_SIZE: usize = 256 << 10;
 const ACCEPTS_IN_A_TURN: usize = 16;
 const MAX_EVENTS: usize = 16 << 10;
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(500);
+/// A store that has just started takes no caller for this long, unless a cell has told it which machines are revoked.
+const REVOCATIONS_PATIENCE: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct StoreShell {
@@ -230,6 +232,7 @@ impl StoreShell {
         if self.housekeeping_at <= self.now {
             self.housekeeping_at = self.now + HOUSEKEEPING_INTERVAL;
             self.may_accept = true;
+            self.agent.reader.watch_revocations(self.now);
             self.links.overdue(self.now).into_iter().for_each(|token| self.drop_link(token));
             self.metrics.publish(self.core.census(), self.core.totals(), self.links.len());
         }
@@ -239,6 +242,8 @@ impl StoreShell {
     }
 
     fn accept(&mut self) {
+        self.may_accept &=
+            self.agent.reader.has_heard_of_revocations() || REVOCATIONS_PATIENCE <= self.now;
         for _ in 0..ACCEPTS_IN_A_TURN {
             // After a lack of descriptors, the next housekeeping tries again.
             let Some(caller) = self.may_accept.then(|| self.listener.accept().ok()).flatten()
@@ -253,7 +258,12 @@ impl StoreShell {
     }
 
     fn read_heads(&mut self) {
+        let had_heard = self.agent.reader.has_heard_of_revocations();
         self.agent.receive(self.now);
+        self.may_accept |= self.agent.reader.has_heard_of_revocations() != had_heard;
+        if let Some(revoked) = self.agent.reader.next_revocations() {
+            self.give(StoreInput::Revoked(revoked));
+        }
         while let Some(reading) = self.agent.reader.next_reading() {
             self.history.note_reading(&reading, None);
             self.give(StoreInput::Head(reading));

@@ -11,6 +11,7 @@ use tallyguard_protocol::frame::{Answer, Caller};
 use tallyguard_protocol::ids::{MachineTag, MemberId};
 use tallyguard_protocol::order::{Action, MAX_REVOKED, OrderRefused};
 use tallyguard_protocol::record::{Command, Record};
+use tallyguard_protocol::revoked_page::RevocationsFrom;
 
 fn revoke_seat(cell: &Cell, seat: u16) -> Action {
     Action::RevokeMachine(MachineTag::new(cell.keys.seat(seat).machine))
@@ -22,6 +23,18 @@ fn elsewhere(caller: Caller) -> Caller {
 
 fn applied(cell: &mut Cell, member: MemberId) -> u64 {
     cell.node(member).node.status().applied
+}
+
+#[test]
+fn any_store_is_told_of_it_even_the_machines_own() {
+    let mut cell = Cell::found(3, 0);
+    let store = Caller { volume: RevocationsFrom::FIRST.to_volume(), ..cell.caller("a") };
+    cell.order(Action::RevokeMachine(store.machine)).unwrap();
+    let (leader, page) = (cell.leader().unwrap(), RevocationsFrom::FIRST.answer([store.machine]));
+    for store in [store, elsewhere(store)] {
+        assert_eq!(cell.ask(leader, store, Command::HeadForStore), Some(Answer::Revocations(page)));
+    }
+    assert_eq!(cell.ask(leader, store, Command::Head), Some(Answer::MachineRevoked));
 }
 
 #[test]

@@ -109,7 +109,7 @@ impl Metrics {
     pub fn count_answer(&self, request: &Request, answer: &Answer) {
         let sender = &request.caller.sender;
         let counter = match (answer, request.command) {
-            (_, Command::Alarm(_)) => return,
+            (_, Command::Alarm(_)) | (Answer::Revocations(_), _) => return,
             (Answer::VersionTooLow { .. }, _) => &self.version_too_low,
             (Answer::SignerRetired, _) => &self.signer_retired,
             (Answer::WrongProgram, _) => &self.wrong_program,

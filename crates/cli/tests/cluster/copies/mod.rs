@@ -8,6 +8,7 @@ mod groups;
 mod losses;
 mod manual;
 pub mod mending;
+mod revoked;
 pub mod signing;
 mod space;
 mod spills;

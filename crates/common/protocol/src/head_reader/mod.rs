@@ -12,12 +12,13 @@
 
 mod cell_session;
 mod read_window;
+mod revocations;
 mod trail;
 
 use crate::copied_volume::CopiedVolume;
 use crate::dating::MessageDate;
 use crate::envelope::{Envelope, Kind};
-use crate::ids::{VolumeId, prefix};
+use crate::ids::{MachineTag, VolumeId, prefix};
 use crate::keys::Secret;
 use crate::record::Record;
 use crate::store_settings::HostBriefing;
@@ -25,6 +26,7 @@ use crate::token::Credentials;
 use crate::wire;
 use cell_session::{BelievedCell, CellSession, RetryPace};
 use read_window::ReadWindow;
+use revocations::{OpenQuestion, RevocationWatch};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -98,6 +100,7 @@ pub struct HeadReader {
     date: MessageDate,
     output: Vec<u8>,
     readings: VecDeque<HeadReading>,
+    revocations: RevocationWatch,
 }
 
 impl HeadReader {
@@ -114,6 +117,7 @@ impl HeadReader {
             date: MessageDate::default(),
             output: Vec::new(),
             readings: VecDeque::new(),
+            revocations: RevocationWatch::default(),
         }
     }
 
@@ -125,6 +129,35 @@ impl HeadReader {
     pub fn take_briefing(&mut self, briefing: &HostBriefing) {
         self.listed =
             briefing.cells.iter().map(|&it| BelievedCell::new(it, briefing.signer_floor)).collect();
+        self.revocations.take_briefing(&briefing.revoked);
+    }
+
+    /// Asks one of the listed cells which machines are revoked, if that is due. Call it at least once a second.
+    pub fn watch_revocations(&mut self, now: Duration) {
+        if let Some(question) = self.revocations.next_question(&self.listed, now) {
+            self.ask_for_revocations(Some(question), now);
+            self.send(now);
+        }
+    }
+
+    fn ask_for_revocations(&mut self, question: Option<OpenQuestion>, now: Duration) {
+        if let Some(earlier) = std::mem::replace(&mut self.revocations.open, question) {
+            self.forget(earlier.from.to_volume());
+        }
+        let Some(OpenQuestion { cell, from, .. }) = question else { return };
+        self.trails.insert(from.to_volume(), VolumeTrail::ending_at(cell));
+        self.open.insert(from.to_volume(), OpenRead { ticket: 0, pace: RetryPace::default() });
+        self.ask_current_cell(from.to_volume(), now);
+    }
+
+    /// Whether some cell has answered about revocations, if there is any to ask.
+    pub fn has_heard_of_revocations(&self) -> bool {
+        self.revocations.has_heard || self.listed.is_empty()
+    }
+
+    /// All the revoked machines that it knows of, if those have changed.
+    pub fn next_revocations(&mut self) -> Option<BTreeSet<MachineTag>> {
+        self.revocations.take_news()
     }
 
     /// Reads the head, and tries until it has. A volume's tickets must rise.
@@ -234,6 +267,13 @@ impl HeadReader {
         queue.window.answered(serial, now);
         queue.session.note_reply();
 
+        if let Some(open) = self.revocations.open.filter(|it| it.from.to_volume() == volume) {
+            if open.cell.route == cell.route {
+                let next = self.revocations.take_answer(reply.answer, now);
+                self.ask_for_revocations(next, now);
+            }
+            return;
+        }
         let Some(read) = self.open.get(&volume) else { return };
         let trail = self.trails.get_mut(&volume).expect("an open read has a trail");
         match trail.take_answer(cell, lineage, reply.answer) {

@@ -8,7 +8,7 @@ use crate::ids::{Lineage, Route};
 use crate::record::{Record, VolumeState};
 
 pub(super) struct VolumeTrail {
-    born_in: Lineage,
+    born_in: Option<Lineage>,
     /// By the last believed manifest that the store has shown.
     pinned: Option<BelievedCell>,
     /// Where the volume is thought to be.
@@ -31,8 +31,14 @@ pub(super) enum TrailNews {
 
 impl VolumeTrail {
     pub fn new(volume: &CopiedVolume) -> Self {
-        let (born_in, route) = (volume.born_in(), volume.cell().route);
+        let (born_in, route) = (Some(volume.born_in()), volume.cell().route);
         Self { born_in, pinned: None, route, current: None, former: None, moves: 0 }
+    }
+
+    /// For a question that concerns this cell, and no volume.
+    pub fn ending_at(cell: BelievedCell) -> Self {
+        let (route, current) = (cell.route, Some(cell));
+        Self { born_in: None, pinned: None, route, current, former: None, moves: 0 }
     }
 
     /// A manifest may pin a cell that no trail leads to, as when the last one has been retired.
@@ -93,7 +99,7 @@ impl VolumeTrail {
             Answer::VolumeState(VolumeState::Destroyed) => ReadHead::Destroyed,
             _ if from.route != self.route => return TrailNews::InTransit,
             Answer::VolumeState(VolumeState::Unknown)
-                if self.moves == 0 && lineage == self.born_in =>
+                if self.moves == 0 && Some(lineage) == self.born_in =>
             {
                 ReadHead::Unborn
             }
@@ -105,7 +111,8 @@ impl VolumeTrail {
             Answer::VolumeState(_)
             | Answer::WrongProgram
             | Answer::CellFull
-            | Answer::NotEntered => {
+            | Answer::NotEntered
+            | Answer::Revocations(_) => {
                 return TrailNews::InTransit;
             }
         };

@@ -1,6 +1,6 @@
 //! A store reads heads from cells that exist only on paper.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 use tallyguard_protocol::activation::{self, Activation, SignedActivation};
 use tallyguard_protocol::cell::{CellCertificate, CellRef};
@@ -10,9 +10,10 @@ use tallyguard_protocol::event::Event;
 use tallyguard_protocol::frame::{Answer, BadFrame, SessionRoot};
 use tallyguard_protocol::handshake::{Initiator, Responder};
 use tallyguard_protocol::head_reader::{HeadReader, ReadHead, StoreRefusal};
-use tallyguard_protocol::ids::VolumeId;
+use tallyguard_protocol::ids::{MachineTag, VolumeId};
 use tallyguard_protocol::keys::CellSecret;
 use tallyguard_protocol::record::{Command, Record, VolumeState};
+use tallyguard_protocol::revoked_page::RevocationsFrom;
 use tallyguard_protocol::store_settings::HostBriefing;
 use tallyguard_protocol::testbed::{PaperCell, Testbed};
 
@@ -24,6 +25,8 @@ struct Cell {
     sessions: SessionRoot,
     activation: Option<SignedActivation>,
     answers: BTreeMap<VolumeId, Answer>,
+    /// None in a cell of release 0.7.
+    revoked: Option<BTreeSet<MachineTag>>,
 }
 
 impl Cell {
@@ -38,6 +41,7 @@ impl Cell {
             sessions: SessionRoot::new(secret),
             activation: None,
             answers: BTreeMap::new(),
+            revoked: None,
         }
     }
 
@@ -54,8 +58,13 @@ impl Cell {
             Kind::Request => {
                 let (request, reply_to) = self.sessions.open_request(body).ok()?;
                 let unknown = Answer::VolumeState(VolumeState::Unknown);
-                let answer = *self.answers.get(&request.caller.volume).unwrap_or(&unknown);
-                let is_refusal = !matches!(answer, Answer::VolumeState(_));
+                let answer = match RevocationsFrom::of_request(&request).zip(self.revoked.clone()) {
+                    Some((from, revoked)) => {
+                        Answer::Revocations(from.answer(revoked.into_iter().rev()))
+                    }
+                    None => *self.answers.get(&request.caller.volume).unwrap_or(&unknown),
+                };
+                let is_refusal = !matches!(answer, Answer::VolumeState(_) | Answer::Revocations(_));
                 assert_eq!(Event::answered(&request, &answer).is_some(), is_refusal);
                 let mut reply = Vec::new();
                 reply_to.seal(answer, &mut reply);
@@ -158,6 +167,52 @@ fn a_store_reads_each_state_and_each_refusal() {
     scene.cells[0].answers.insert(scene.volume.id(), Answer::MachineRevoked);
     assert_eq!(scene.read(), Some(ReadHead::Refused(StoreRefusal::MachineRevoked)));
     assert!(!scene.reader.is_waiting());
+}
+
+impl Scene {
+    /// Gives the last news of revocations, and how many answers came.
+    fn watch_for(&mut self, seconds: u32) -> (Option<BTreeSet<MachineTag>>, usize) {
+        let mut replies = 0;
+        for _ in 0..20 * seconds {
+            self.reader.watch_revocations(self.now);
+            let answers = self.answers();
+            let mut unread = &answers[..];
+            replies += std::iter::from_fn(|| Envelope::read(&mut unread).unwrap()).count();
+            self.deliver(&answers);
+            self.now += TICK;
+            self.reader.tick(self.now);
+        }
+        assert_eq!(self.reader.next_reading(), None);
+        (self.reader.next_revocations(), replies)
+    }
+}
+
+#[test]
+fn it_learns_every_revocation_and_reads_a_long_list_only_when_that_has_changed() {
+    let mut scene = Scene::new();
+    scene.list(&[0]);
+    let mut revoked = BTreeSet::new();
+    for added in [&[][..], &[0], &[255], &Vec::from_iter(100..140), &[200], &[1]] {
+        revoked.extend(added.iter().map(|it| MachineTag([*it; 8])));
+        scene.cells[0].revoked = Some(revoked.clone());
+        assert_eq!(scene.watch_for(2).0, (!added.is_empty()).then(|| revoked.clone()));
+        assert_eq!(scene.watch_for(10), (None, 10));
+    }
+}
+
+#[test]
+fn a_silent_cell_or_one_of_release_0_7_hides_no_revocation() {
+    let mut scene = Scene::new();
+    let (known, ordered) = (MachineTag([1; 8]), MachineTag([2; 8]));
+    let gone =
+        CellRef { route: tallyguard_protocol::ids::Route([9; 8]), ..scene.cells[0].reference };
+    let (cells, revoked) = (vec![gone, scene.cells[0].reference], [known].into());
+    scene.reader.take_briefing(&HostBriefing { cells, revoked, ..HostBriefing::default() });
+    assert!(!scene.reader.has_heard_of_revocations());
+    assert_eq!(scene.watch_for(5).0, Some([known].into()));
+    assert!(scene.reader.has_heard_of_revocations());
+    scene.cells[0].revoked = Some([ordered].into());
+    assert_eq!(scene.watch_for(40).0, Some([known, ordered].into()));
 }
 
 #[test]

@@ -112,6 +112,13 @@ impl Replica {
         }
     }
 
+    pub fn refuse_revoked_launches(&mut self, around: &mut Surroundings) {
+        while let Some((&link, _)) = self.launches.iter().find(|it| around.is_revoked(it.1.machine))
+        {
+            self.refuse(link, LinkRefusal::NotOwner, around);
+        }
+    }
+
     /// Keeps a launch's pins while it reads, on whichever of its links.
     pub fn note_read(&mut self, link: LinkNumber, now: Duration) {
         let launch = self.launches.get(&link).map(|it| it.launch);
@@ -234,7 +241,7 @@ impl Replica {
     }
 
     /// Gives the owner each receipt that the store now can.
-    pub(super) fn pay_owner(&mut self, around: &mut Surroundings) {
+    pub(super) fn pay_owner(&mut self, around: &mut Surroundings, wake: &mut NextWake) {
         let (mut owed, acked) =
             (std::mem::take(&mut self.owed), self.heads.digest().map_or(0, counter_of));
         owed.retain(|&(link, listed)| {
@@ -247,15 +254,16 @@ impl Replica {
                 return !is_held && !self.is_dead(file);
             }
             let is_whole = self.files.whole(digest).is_some();
-            if is_whole {
+            // A store that lags is never whole at the latest ack, but is at earlier ones.
+            if is_whole && counter_of(digest) <= acked {
+                self.whole_at = Some((counter_of(digest), around.now));
+            }
+            let is_given = is_whole && self.is_seconded(link, digest, around, wake);
+            if is_given {
                 around.totals.receipts += 1;
                 around.send(link, FromStore::Receipt { digest, log: None });
-                // A store that lags is never whole at the latest ack, but is at earlier ones.
-                if counter_of(digest) <= acked {
-                    self.whole_at = Some((counter_of(digest), around.now));
-                }
             }
-            !is_whole && counter_of(digest) >= acked
+            !is_given && counter_of(digest) >= acked
         });
         self.owed = owed;
     }
@@ -288,6 +296,11 @@ impl Replica {
                     true => Err(self.trouble().unwrap_or(Shortfall::Spare)),
                     false => self.verdict_on(digest),
                 };
+            let verdict = verdict.and_then(|needs| {
+                self.is_seconded(link, digest, around, wake)
+                    .then_some(needs)
+                    .ok_or(Shortfall::Mending)
+            });
             let caller = self.launches.get_mut(&link).expect("it was just seen");
             match verdict {
                 Ok(needs) => {

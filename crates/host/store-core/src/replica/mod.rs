@@ -13,6 +13,7 @@ mod leaving;
 mod log_index;
 mod looks;
 mod scrub;
+mod seconds;
 mod sweep;
 mod trial;
 mod vacancy;
@@ -31,6 +32,7 @@ use launches::LinkedLaunch;
 use leaving::Departure;
 use looks::{DirectoryLooks, ToolQuestion};
 use scrub::Scrub;
+use seconds::Seconds;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
@@ -89,6 +91,7 @@ pub(crate) struct Replica {
     departure: Departure,
     looks: DirectoryLooks,
     counts: Vec<ToolQuestion>,
+    seconds: Seconds,
     /// When the store will next advance it, for want of any input.
     pub wake_at: Duration,
 }
@@ -141,6 +144,7 @@ impl Replica {
             departure: Departure::postponed(around),
             looks,
             counts: Vec::new(),
+            seconds: Seconds::default(),
             wake_at: Duration::MAX,
         }
     }
@@ -265,6 +269,7 @@ impl Replica {
             _ => {}
         }
         self.answer_tools(around, wake);
+        self.settle_seconds(around, wake);
         wake.at
     }
 
@@ -272,7 +277,7 @@ impl Replica {
         self.greet_owner(around);
         self.verify_head();
         self.pump(around);
-        self.pay_owner(around);
+        self.pay_owner(around, wake);
         self.is_whole = self.heads.digest().is_some_and(|head| self.files.whole(head).is_some());
         if let Some(head) = self.heads.digest().filter(|_| self.is_whole) {
             self.whole_at = Some((counter_of(head), around.now));

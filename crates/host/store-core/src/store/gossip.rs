@@ -104,6 +104,9 @@ impl StoreCore {
     /// A manifest is signed, so unless its key may be retired, it matters little who passes it on. But only a
     /// member may call a spare.
     pub(super) fn take_introduction(&mut self, from: PublicKey, label: &[u8], is_needed: bool) {
+        if self.around.is_revoked(from) {
+            return;
+        }
         let mut manifests = manifests_in(label, &self.around.settings.authority);
         // An earlier group that lacks this machine still says whom to fetch from.
         manifests.sort_by_key(|it| it.group().zone_of(self.around.settings.machine).is_none());
@@ -130,7 +133,8 @@ impl StoreCore {
     }
 
     fn is_silent(&self, machine: PublicKey) -> bool {
-        self.around.peers.silence(machine, self.around.now) >= self.around.settings.periods.stand_in
+        let silence = self.around.peers.silence(machine, self.around.now);
+        silence >= self.around.settings.periods.stand_in || self.around.is_revoked(machine)
     }
 
     /// The spare of each silent home. If a whole zone is silent, those of the other zones.
@@ -184,7 +188,9 @@ impl StoreCore {
                 Some(_) if volume.lacks_its_head(self.around.now).is_none() => &mut census.unfit,
                 Some(_) => &mut census.lacking,
             } += 1;
-            let is_live = |it: &PublicKey| *it == machine || peers.is_up(*it);
+            let is_live = |it: &PublicKey| {
+                (*it == machine || peers.is_up(*it)) && !self.around.is_revoked(*it)
+            };
             let zones = &volume.manifests.latest().group().zones;
             let is_short =
                 status.lacks.is_some() || !zones.iter().all(|it| it.machines.iter().any(is_live));

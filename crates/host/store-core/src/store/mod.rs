@@ -15,7 +15,9 @@ use std::io;
 use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
-use tallyguard_copies::{FromStore, LinkRefusal, MAX_VOLUMES_LISTED, Shortfall, ToStore};
+use tallyguard_copies::{
+    FromStore, LinkRefusal, MAX_VOLUMES_LISTED, SECONDING, Shortfall, ToStore,
+};
 use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::ids::{Digest, PublicKey, VolumeId};
 use tallyguard_protocol::store_link::LinkPeer;
@@ -112,6 +114,12 @@ impl StoreCore {
                     self.with(volume, |volume, around| volume.job_ended(task, result, around));
                 }
             },
+            StoreInput::Revoked(machines) => {
+                self.around.revoked = machines;
+                for id in Vec::from_iter(self.volumes.keys().copied()) {
+                    self.with(id, Replica::refuse_revoked_launches);
+                }
+            }
             StoreInput::Tick => self.tick(),
         }
         self.spread_news();
@@ -231,6 +239,8 @@ impl StoreCore {
             (program.launch, program.machine, Arc::new(program.volume));
         let lists = |machine| manifest.group().zone_of(machine).is_some();
         let admitted = match lists(machine) && lists(self.around.settings.machine) {
+            // At that word it asks the mesh, which tells it why.
+            _ if self.around.is_revoked(machine) => Err(LinkRefusal::NotOwner),
             true if self.volumes.contains_key(&manifest.id()) && !self.is_plausible(&manifest) => {
                 Ok(())
             }
@@ -256,7 +266,9 @@ impl StoreCore {
     fn readable(&self, caller: StoreCaller, id: VolumeId) -> Option<&Replica> {
         self.volumes.get(&id).map(|it| &**it).filter(|volume| match caller {
             StoreCaller::Launch(own) => own == id,
-            StoreCaller::Peer(machine) => volume.manifests.lists(machine),
+            StoreCaller::Peer(machine) => {
+                volume.manifests.lists(machine) && !self.around.is_revoked(machine)
+            }
             StoreCaller::Tool => false,
         })
     }
@@ -294,7 +306,10 @@ impl StoreCore {
             (Peer(_), ToStore::AskCover { id, volume, head }) => {
                 // Too many at once must not end the link. The peer will ask again.
                 if self.volumes.contains_key(&volume) && self.around.owe_if_idle(link) {
-                    self.with(volume, |it, around| it.count(link, head, Some(id), around));
+                    self.with(volume, |it, around| match id & SECONDING {
+                        0 => it.count(link, head, Some(id), around),
+                        _ => it.owe_a_second(link, id, head, around.now),
+                    });
                 } else {
                     self.around.send(link, FromStore::Covered { id, volume, cover: None });
                 }
@@ -335,11 +350,16 @@ impl StoreCore {
             FromStore::Located { volume, head, log } => {
                 self.with(volume, |it, around| it.located(machine, head, log, around));
             }
-            FromStore::Covered { id, volume, cover } => {
-                self.with(volume, |it, _| {
-                    cover.into_iter().for_each(|cover| it.covered(machine, id, cover))
+            // What a revoked store gives is checked by hash, and may be the last copy. But its word is worth nothing.
+            FromStore::Covered { id, volume, cover: Some(cover) }
+                if !self.around.is_revoked(machine) =>
+            {
+                self.with(volume, |it, _| match id & SECONDING {
+                    0 => it.covered(machine, id, cover),
+                    _ => it.seconded(machine, id),
                 });
             }
+            FromStore::Covered { .. } => {}
             FromStore::Superseded(label) => self.take_introduction(machine, &label, false),
             FromStore::Unknown(volumes) => self.introduce(machine, volumes),
             _ => self.around.peers.hang_up(machine, self.around.now, &mut self.around.outputs),

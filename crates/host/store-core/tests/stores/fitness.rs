@@ -2,7 +2,7 @@
 
 use crate::world::*;
 use std::time::Duration;
-use tallyguard_copies::{Shortfall, ToStore};
+use tallyguard_copies::{FromStore, Shortfall, ToStore};
 use tallyguard_protocol::head_reader::StoreRefusal;
 use tallyguard_store_core::{StoreCensus, StorePeriods, Unfitness};
 
@@ -137,6 +137,22 @@ fn a_restart_does_not_make_a_store_forget_that_a_segment_is_damaged() {
     world.redial(&mut owner, &[]);
     world.wait(SECOND);
     assert!(!world.fleet.core(0).unwrap().holds(volume, world.head()));
+}
+
+#[test]
+fn files_that_no_store_may_read_are_not_called_missing_and_count_again_once_they_can_be_read() {
+    let mut world = World::new(3, 0);
+    let owner = world.filled();
+    world.end(owner);
+    let set_unreadable = |world: &World, is_unreadable| {
+        (0..3).for_each(|it| world.fleet.shelf(it).set_unreadable(world.volume, is_unreadable));
+    };
+    set_unreadable(&world, true);
+    let refused = world.try_to_boot(5 * SECOND).err().unwrap();
+    let lacks = FromStore::Lacks { digest: world.head(), why: Shortfall::Unusable };
+    assert_eq!(world.last_words(&refused), vec![Some(lacks); 3]);
+    set_unreadable(&world, false);
+    world.boot();
 }
 
 #[cfg(debug_assertions)]

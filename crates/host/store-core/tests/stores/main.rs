@@ -6,5 +6,6 @@ mod fitness;
 mod groups;
 mod mending;
 mod pen;
+mod revoked;
 mod vacancy;
 mod world;

@@ -4,6 +4,7 @@ use super::hosts::StoreHosts;
 use super::plan::StorePlan;
 use crate::MeshDir;
 use crate::cell::Cell;
+use crate::records::floor_records;
 use anyhow::Result;
 use tallyguard_protocol::group::StoreGroup;
 use tallyguard_protocol::ids::PublicKey;
@@ -23,5 +24,6 @@ pub fn briefing_for(mesh: &MeshDir, machine: PublicKey, signer_floor: u32) -> Re
         cells,
         groups,
         signer_floor,
+        revoked: floor_records::all_on_file(&mesh.path)?.revoked,
     })
 }

@@ -331,6 +331,7 @@ impl MeshChannel {
                  operator move the volume to another cell, or run `tallyguard order volume-limit`",
             )),
             Answer::NotEntered => Err(not_entered()),
+            Answer::Revocations(_) => return None,
             Answer::WrongProgram => Err(Refusal::WrongProgram.because(
                 "the volume belongs to another program; launch that one, or have the operator \
                  run `tallyguard order set-program`",
