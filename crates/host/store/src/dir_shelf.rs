@@ -303,7 +303,8 @@ impl VolumeShelf {
             });
             files.push(ShelvedFile { file, length: found.len(), standing });
         }
-        let access = rustix::fs::accessat(&self.dir, ".", Access::WRITE_OK, AtFlags::empty());
+        // An enclave's real user is not the one that owns its files.
+        let access = rustix::fs::accessat(&self.dir, ".", Access::WRITE_OK, AtFlags::EACCESS);
         Ok(ShelfReply::Files { files, is_writable: access.is_ok() })
     }
 
