@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use tallyguard_layout::{Clear, block};
 
 /// The directory of the mesh's one volume, in this host's store.
 pub fn shelf(mesh: &Local, host: usize) -> PathBuf {
@@ -14,12 +15,18 @@ pub fn shelf(mesh: &Local, host: usize) -> PathBuf {
     mesh.local.hosts()[host].data_dir.join(volume["id"].as_str().unwrap())
 }
 
-/// Each file's bytes, without the zeros that a log has ahead of its data.
+/// Each file's bytes, without the zeros that a log has ahead of its data. A last proof of an ack is left out too,
+/// since no store mends past the head.
 pub fn contents(shelf: &Path) -> Option<BTreeMap<String, Vec<u8>>> {
     let read = |entry: std::io::Result<fs::DirEntry>| {
         let (entry, is_data) = (entry.ok()?, |byte: &u8| *byte != 0);
         let mut bytes = fs::read(entry.path()).ok()?;
-        bytes.truncate(bytes.iter().rposition(is_data).unwrap_or(0));
+        let end = bytes.iter().rposition(is_data).unwrap_or(0);
+        let mut last_record = end.saturating_sub(Clear::ACK_PROOF_LEN)..end;
+        let proof =
+            last_record.find(|&at| bytes[at..].starts_with(&block::framing(Clear::FIXED_LEN)));
+        bytes
+            .truncate(bytes[..proof.unwrap_or(bytes.len())].iter().rposition(is_data).unwrap_or(0));
         Some((entry.file_name().into_string().ok()?, bytes))
     };
     fs::read_dir(shelf).ok()?.map(read).collect()

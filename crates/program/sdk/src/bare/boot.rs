@@ -174,6 +174,7 @@ impl Boot {
             for (&(counter, _), entry) in files.entries().iter() {
                 claimant.witness.note_write(counter, entry.acked);
             }
+            claimant.witness.note_write(0, files.proved_ack());
             if self.is_beside_the_owner {
                 claimant.note_owners_directory();
             }

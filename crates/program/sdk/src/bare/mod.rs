@@ -44,6 +44,7 @@
 //! # Ok::<(), Error>(())
 //! ```
 
+mod ack_proof;
 mod boot;
 mod draft;
 mod files;

@@ -38,6 +38,10 @@ pub(super) struct DraftProgress {
 impl Owner {
     pub(super) fn new(files: Arc<StateFiles>, inherited: Option<u64>, epoch: u64) -> Self {
         files.repair();
+        let weak = Arc::downgrade(&files);
+        files
+            .driver
+            .when_idle(move |acked| weak.upgrade().iter().for_each(|it| it.prove_ack(acked)));
         let progress = DraftProgress { drafted: epoch, ..DraftProgress::default() };
         let _presence = files.neighbours.post(NoticeTopic::Owner { epoch }, 0).into();
         Self { files, progress: Arc::new(Mutex::new(progress)), epoch, inherited, _presence }
@@ -118,13 +122,16 @@ impl Owner {
         Ending::new(&self.files.driver)
     }
 
-    /// Waits for the calls in flight, removes the files that they retired, and wipes the keys.
+    /// Waits for the calls in flight, removes the files that they retired, leaves proof of the last ack, and wipes the keys.
     ///
     /// # Errors
     /// Those of [`Self::confirm`], if a call was in flight. Nothing acked depends on a close.
     pub fn close(self) -> Result<(), Error> {
         let closed = self.files.driver.call(CallKind::Close).wait();
         self.remove_retired();
+        let acked = self.files.driver.with_bare(|bare| Ok(bare.ownership.acked()));
+        // The claim's counter is no write's.
+        acked.into_iter().filter(|it| *it > self.epoch).for_each(|it| self.files.prove_ack(it));
         closed.map(drop)
     }
 

@@ -1,4 +1,5 @@
 //! The threads that seal spills and merges. A volume that never spills has neither.
+//! One more, which ends at once, leaves the proof of an ack for a program that keeps its own files.
 
 use super::{Driver, DriverState};
 use crate::Error;
@@ -15,6 +16,7 @@ use std::sync::{Arc, OnceLock, Weak};
 pub(super) struct JobThreads {
     senders: OnceLock<Box<Result<[Sender<LayerChore>; 2], Error>>>,
     has_asked_for_room: AtomicBool,
+    when_idle: OnceLock<Arc<dyn Fn(u64) + Send + Sync>>,
 }
 
 enum LayerChore {
@@ -26,17 +28,31 @@ enum LayerChore {
 pub(super) struct LayerChores {
     jobs: Vec<VolumeJob>,
     wants_room: bool,
+    idle_ack: Option<u64>,
 }
 
 impl LayerChores {
     pub fn take(DriverState { instance, .. }: &mut DriverState) -> Self {
         let jobs = std::iter::from_fn(|| instance.next_job()).collect();
-        Self { jobs, wants_room: instance.take_room_request() }
+        Self { jobs, wants_room: instance.take_room_request(), idle_ack: instance.take_idle_ack() }
     }
 }
 
 impl Driver {
-    pub(super) fn do_chores(self: &Arc<Self>, LayerChores { jobs, wants_room }: LayerChores) {
+    /// Has `prove` called with the last ack, each time that the owner has become idle. It may block.
+    pub fn when_idle(&self, prove: impl Fn(u64) + Send + Sync + 'static) {
+        self.job_threads.when_idle.get_or_init(|| Arc::new(prove));
+    }
+
+    pub(super) fn do_chores(self: &Arc<Self>, chores: LayerChores) {
+        let LayerChores { jobs, wants_room, idle_ack } = chores;
+        if let Some((acked, prove)) =
+            idle_ack.and_then(|it| Some((it, self.job_threads.when_idle.get()?.clone())))
+        {
+            // Without a thread the proof waits for the close.
+            let thread = std::thread::Builder::new().name("volume-proof".into());
+            drop(with_signals_blocked(|| thread.spawn(move || prove(acked))));
+        }
         // The answer can take a while, and this thread may be carrying an ack. But writes need the first one.
         let is_first = wants_room && !self.job_threads.has_asked_for_room.swap(true, Relaxed);
         if is_first {

@@ -289,6 +289,11 @@ impl Instance {
         self.bare.ownership.acked()
     }
 
+    /// The last ack, once for each time that the owner has become idle.
+    pub(crate) fn take_idle_ack(&mut self) -> Option<u64> {
+        std::mem::take(&mut self.bare.ownership.has_become_idle).then(|| self.acked())
+    }
+
     /// Its machine's ration may have been spent by replays, which cannot bear this date.
     pub fn date_the_next_request(&mut self, date: MessageDate) {
         self.bare.channel.next_date = Some(date);

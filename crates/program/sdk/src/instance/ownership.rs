@@ -77,6 +77,7 @@ pub(crate) struct Ownership {
     quiet_ticks: u32,
     /// Until it counts as idle.
     busy_ticks: u8,
+    pub(super) has_become_idle: bool,
     /// For how long a close or a destroy has waited for nothing but the storage.
     settled_ticks: u8,
     /// How often the volume had moved when the mesh last named this launch as its owner.
@@ -221,6 +222,7 @@ impl Ownership {
 
     pub(super) fn tick(&mut self) {
         self.quiet_ticks = self.quiet_ticks.saturating_add(1);
+        self.has_become_idle |= self.busy_ticks == 1;
         self.busy_ticks = self.busy_ticks.saturating_sub(1);
         let is_ending = self.course != Course::Serve && self.is_settled();
         self.settled_ticks = if is_ending { self.settled_ticks.saturating_add(1) } else { 0 };

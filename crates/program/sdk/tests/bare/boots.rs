@@ -1,3 +1,4 @@
+use crate::site::{await_proof, proofs_and_files};
 use crate::{Site, files, load, save, stage};
 use std::fs;
 use std::io::Write;
@@ -363,6 +364,35 @@ fn a_disk_that_proves_a_later_ack_or_claim_shows_that_the_mesh_is_behind() {
     }
     site.mesh.cell().volumes = latest;
     assert_eq!(site.open("disk").unwrap().1, "3");
+}
+
+#[test]
+fn an_owner_that_closes_or_idles_leaves_one_proof_of_its_last_ack() {
+    let site = Site::new();
+    let (dir, open) = (site.dir("disk"), || site.open("disk"));
+    for closes in [true, false, true] {
+        let (owner, _) = open().unwrap();
+        save(&owner, "live").unwrap();
+        let before = site.mesh.cell().volumes.clone();
+        let acked = save(&owner, "deleted").unwrap();
+        if closes {
+            owner.close().unwrap();
+            assert_eq!(proofs_and_files(&dir).0.len(), 1);
+        }
+        let proof = await_proof(&dir, acked);
+        let latest = std::mem::replace(&mut site.mesh.cell().volumes, before);
+        assert_eq!(open().unwrap_err().code(), Code::MeshBehind);
+        site.mesh.cell().volumes = latest;
+
+        // A host cannot make a proof of its own.
+        let [own, later] = [acked, acked + 1].map(|it| format!("{it:016x}"));
+        let forged = proof.to_str().unwrap().replace(&own, &later);
+        fs::write(&forged, "").unwrap();
+        assert_eq!(open().unwrap().1, "deleted");
+        fs::remove_file(forged).unwrap();
+    }
+    open().unwrap().0.destroy().unwrap();
+    assert_eq!(proofs_and_files(&dir), (vec![], vec![]));
 }
 
 #[test]

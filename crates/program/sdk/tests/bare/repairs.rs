@@ -55,7 +55,7 @@ fn a_successor_acks_nothing_once_its_log_has_lost_what_the_head_has() {
 
 /// The head covers 10 of the log's 15 bytes. `outcome` is that of the successor's next write.
 fn change_a_log_under_a_successor(changes: [Change; 2], outcome: Result<(), Code>) {
-    for (case, change) in (0..16).flat_map(|case| changes.map(|it| (case, it))) {
+    let play = |case: u8, change: Change| {
         let [has_marker, changes_in_the_boot, has_advanced, has_closed] =
             [1, 2, 4, 8].map(|bit| case & bit != 0);
         let site = Site::new();
@@ -64,14 +64,15 @@ fn change_a_log_under_a_successor(changes: [Change; 2], outcome: Result<(), Code
         let (born, log) = start_log(&old, b"first");
         append(&old, &log, b"acked").unwrap();
         let acked = site.mesh.cell().volumes.clone();
-        let unacked = stage_append(&old, &log, b"never").unwrap();
-        if has_advanced {
-            // As if the advance were still on its way, and lost to the claim.
-            unacked.advance().unwrap();
-            site.mesh.cell().volumes = acked;
-        }
+        let mut unacked = Some(stage_append(&old, &log, b"never").unwrap());
+        let advanced = unacked.take_if(|_| has_advanced).map(|it| it.advance().unwrap());
         if has_closed {
             old.close().unwrap();
+        }
+        if let Some(counter) = advanced {
+            // As if the advance were still on its way, and lost to the claim.
+            fs::remove_file(crate::site::await_proof(&site.dir("disk"), counter)).unwrap();
+            site.mesh.cell().volumes = acked;
         }
 
         let hosts = site.hosts_file("disk", "log");
@@ -85,7 +86,13 @@ fn change_a_log_under_a_successor(changes: [Change; 2], outcome: Result<(), Code
         // A boot beside a marker has replaced the log, which neither of them can then reach.
         let outcome = if has_marker && !changes_in_the_boot { Ok(()) } else { outcome };
         assert_eq!(save(&new, "new").map(drop).map_err(|it| it.code()), outcome, "case {case}");
-    }
+    };
+    // Some cases wait for their owner to idle.
+    std::thread::scope(|scope| {
+        for (case, change) in (0..16).flat_map(|case| changes.map(|it| (case, it))) {
+            scope.spawn(move || play(case, change));
+        }
+    });
 }
 
 /// Boots while a copy brings the rest of the note, which the loader reads. If `is_lost`, the cache then

@@ -85,10 +85,28 @@ pub fn append(owner: &Owner, log: &FileWriter, bytes: &[u8]) -> Result<u64, Erro
     stage_append(owner, log, bytes)?.advance()
 }
 
+/// Without the proofs of acks, which come whenever an owner has idled.
 pub fn files(dir: &Path) -> Vec<PathBuf> {
+    proofs_and_files(dir).1
+}
+
+pub fn proofs_and_files(dir: &Path) -> (Vec<PathBuf>, Vec<PathBuf>) {
     let mut files: Vec<_> = dir.read_dir().unwrap().map(|file| file.unwrap().path()).collect();
     files.sort();
-    files
+    files.into_iter().partition(|file| file.extension().is_some_and(|it| it == "proof"))
+}
+
+/// Waits until the directory has the proof of this ack, and no other.
+pub fn await_proof(dir: &Path, acked: u64) -> PathBuf {
+    for _ in 0..1000 {
+        match &proofs_and_files(dir).0[..] {
+            [proof] if proof.to_str().unwrap().contains(&format!("{acked:016x}")) => {
+                return proof.clone();
+            }
+            _ => std::thread::sleep(tallyguard_sdk::TICK),
+        }
+    }
+    panic!("write {acked} has no proof of its own: {:?}", proofs_and_files(dir));
 }
 
 /// By this thread, so far.

@@ -358,7 +358,8 @@ fn the_list_of_a_state_that_never_landed_does_not_count_where_no_gap_was_recorde
         draft.sync(b"needed")?.advance()
     };
     let acked = site.mesh.cell().volumes.clone();
-    stage(&old, "lost").unwrap().start_advance().wait().unwrap();
+    let lost = stage(&old, "lost").unwrap().start_advance().wait().unwrap();
+    fs::remove_file(crate::site::await_proof(&site.dir("disk"), lost)).unwrap();
     site.mesh.cell().volumes = acked;
     site.copy("disk", "before");
     let counter = add(&open()).unwrap();

@@ -2,6 +2,7 @@
 
 mod syncs;
 
+use super::ack_proof::AckProofs;
 use super::gaps::GapRecord;
 use super::in_use::{InUse, VolumeDir};
 use super::key::GapMark;
@@ -14,7 +15,7 @@ use crate::Error;
 use crate::driver::Driver;
 use crate::format::bare_name::{self, BareName};
 use crate::limits::{MAX_DIRECTORY, MAX_FILES};
-use crate::os::HeldFiles;
+use crate::os::{HeldFiles, tell_host};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
@@ -83,6 +84,7 @@ pub(super) struct StateFiles {
     /// From the boot's first sync until its second.
     look: Mutex<Option<Look>>,
     record: Mutex<GapRecord>,
+    proofs: Mutex<AckProofs>,
     /// The head has turned out to have no files.
     has_none: AtomicBool,
     /// The files of this instance's abandoned drafts, until they are known to be gone for good.
@@ -109,6 +111,7 @@ impl StateFiles {
         listed.extend(gone.iter().cloned());
         let names = dir.prepare_sync().map_err(Error::disk)?;
         let record = GapRecord::read(&driver, &dir, &listed)?.into();
+        let proofs = AckProofs::read(&driver, &listed)?.into();
         let tag = bare_name::tag(&driver.derive(bare_name::PURPOSE, b"")?);
         let lists: Vec<_> = listed.iter().filter_map(|it| RetiredList::parse(it, &tag)).collect();
         let mut files = Self {
@@ -121,6 +124,7 @@ impl StateFiles {
             syncs: Mutex::default(),
             look: Mutex::default(),
             record,
+            proofs,
             has_none: AtomicBool::default(),
             discarded: Mutex::default(),
             leftovers: Mutex::default(),
@@ -379,6 +383,18 @@ impl StateFiles {
     pub fn remove_all(&self) {
         self.remove(self.keys());
         lock(&self.record).remove(&self.at.dir);
+        lock(&self.proofs).end(&self.at.dir);
+    }
+
+    /// The last write whose ack has a proof of its own.
+    pub fn proved_ack(&self) -> u64 {
+        lock(&self.proofs).acked
+    }
+
+    pub fn prove_ack(&self, acked: u64) {
+        if let Err(error) = lock(&self.proofs).write(&self.at.dir, acked) {
+            tell_host(format_args!("cannot leave proof of the ack of write {acked}: {error}"));
+        }
     }
 
     pub fn remove(&self, keys: impl IntoIterator<Item = FileKey>) {

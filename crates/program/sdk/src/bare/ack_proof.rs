@@ -1,0 +1,65 @@
+//! The proof of the last ack, by which a boot notices a recovery that has lost it.
+//!
+//! A draft's files name only the ack before their own. So an owner that idles or closes leaves an empty file, whose
+//! name has the counter of its last ack and a MAC. Nothing acked rests on that file.
+
+use crate::Error;
+use crate::driver::Driver;
+use crate::format::bare_name;
+use std::io;
+use tallyguard_enclave::Dir;
+use tallyguard_protocol::keys::Secret;
+
+pub(super) struct AckProofs {
+    /// It outlasts the instance's keys, since a close knows its last ack only once those are wiped.
+    key: Secret,
+    /// The last write that a name proves.
+    pub acked: u64,
+    names: Vec<String>,
+}
+
+impl AckProofs {
+    pub fn read(driver: &Driver, listed: &[String]) -> Result<Self, Error> {
+        let key = driver.derive("tallyguard bare proof of an ack", b"")?;
+        let mut proofs = Self { key, acked: 0, names: Vec::new() };
+        for name in listed {
+            let digits = name.strip_prefix("acked-").and_then(|rest| rest.split_once('-'));
+            let counter = digits.and_then(|it| u64::from_str_radix(it.0, 16).ok());
+            if let Some(acked) = counter.filter(|it| bare_name::is_same(&proofs.name_of(*it), name))
+            {
+                proofs.acked = proofs.acked.max(acked);
+                proofs.names.push(name.clone());
+            }
+        }
+        Ok(proofs)
+    }
+
+    fn name_of(&self, acked: u64) -> String {
+        let mac = self.key.derive(bare_name::PURPOSE, &acked.to_le_bytes());
+        format!("acked-{acked:016x}-{}.proof", bare_name::tag(&mac))
+    }
+
+    /// Makes the proof of write `acked` durable, and removes those that it replaces.
+    pub fn write(&mut self, dir: &Dir, acked: u64) -> io::Result<()> {
+        if acked > self.acked {
+            let (name, names) = (self.name_of(acked), dir.prepare_sync()?);
+            dir.create(&name)?;
+            self.acked = acked;
+            let synced = names.sync().inspect(|()| self.remove(dir));
+            self.names.push(name);
+            synced?;
+        }
+        Ok(())
+    }
+
+    /// The volume is destroyed, so it writes no more either.
+    pub fn end(&mut self, dir: &Dir) {
+        self.acked = u64::MAX;
+        self.remove(dir);
+    }
+
+    /// One that cannot be removed only takes room.
+    fn remove(&mut self, dir: &Dir) {
+        self.names.drain(..).for_each(|name| drop(dir.remove(&name)));
+    }
+}
