@@ -44,6 +44,7 @@ mod signing;
 mod spellings;
 mod sql;
 mod standbys;
+mod stored_bytes;
 mod support;
 mod takeovers;
 mod upgrade;

@@ -27,6 +27,7 @@ pub enum Bug {
     MarkIsTheRecordsCounter,
     UnlistedCheckpointIsDead,
     RemovesSegmentsBeforeTheAck,
+    NewSegmentsNeedNoProof,
     UnlistsUnderAReader,
     MarkIgnoresSegments,
     ReportsDamageUnconfirmed,

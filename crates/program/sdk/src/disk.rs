@@ -82,7 +82,15 @@ pub enum DiskOp {
     /// Begins a healing, or another attempt at one. Nothing that follows rests on the files so far, so they
     /// are no longer checked. No other operation is outstanding.
     StartAfresh,
-    /// Syncs these segments, and compares them with the inventory. Answered with [`DiskReply::Unsound`] if any
+    /// Writes the whole of a segment again, and syncs it. It must leave a file that has these bytes readable
+    /// throughout. A volume with copies never asks for it.
+    Mend {
+        /// A segment that this instance made, and which was damaged before the files that it replaces had gone.
+        segment: Listed,
+        /// What it held.
+        bytes: Vec<u8>,
+    },
+    /// Syncs these segments, and compares what the disk then holds with the inventory. Answered with [`DiskReply::Unsound`] if any
     /// differs, or with [`DiskReply::Unfinished`]. A volume with copies never asks for it.
     CheckSegments {
         /// What the inventory says of each.

@@ -38,6 +38,21 @@ fn an_append_needs_no_descriptor_even_after_a_backup_by_hard_links() {
 }
 
 #[test]
+fn a_write_that_starts_a_file_waits_for_a_descriptor_and_the_instance_goes_on() {
+    let _turn = TURN.lock();
+    let (mesh, scratch) = (MemoryMesh::new(0), tempfile::tempdir().unwrap());
+    let disk = DiskThreads::spawn(2).unwrap().disk(Dir::at(scratch.path()).unwrap());
+    let options = Options { timeout: Duration::from_secs(1), ..Options::default() };
+    let volume =
+        pollster::block_on(Volume::open(mesh.launch("v"), disk, mesh.link(), options)).unwrap();
+    let late = with_no_descriptor(|| volume.put("a", "1").wait()).unwrap_err();
+    assert!(late.in_doubt() && !late.is_fatal(), "{late}");
+    while let Err(late) = volume.put("b", "2").wait() {
+        assert!(!late.is_fatal(), "{late}");
+    }
+}
+
+#[test]
 fn an_owner_with_no_descriptor_heals_once_it_has_some() {
     let _turn = TURN.lock();
     let (mesh, scratch) = (MemoryMesh::new(0), tempfile::tempdir().unwrap());

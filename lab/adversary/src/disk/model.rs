@@ -206,6 +206,12 @@ impl Directory {
                 self.write(file, offset as usize, bytes);
                 owed = Owed::Append { file, end, created: offset == 0 };
             }
+            // The same bytes go over the old ones, so no power cut leaves it worse than it was.
+            DiskOp::Mend { segment, bytes } => {
+                let whole =
+                    File { synced: bytes.len(), name_is_synced: true, ..File::new(bytes.into()) };
+                self.files.insert(segment.file, whole);
+            }
             DiskOp::Sync(files) => owed = Owed::Sync(files.names()),
             DiskOp::CheckSegments { segments, depth } => {
                 let named =

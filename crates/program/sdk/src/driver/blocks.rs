@@ -132,6 +132,10 @@ impl BlockSource for Arc<Driver> {
         self.read_the_rest(wanted, quick, patience)
     }
 
+    fn reopen(&self, file: FileName) -> bool {
+        self.segments().reopen(file)
+    }
+
     /// This thread may be in a body, and so may not take the lock.
     fn note_damage(&self, &ReadFailure { file, .. }: &ReadFailure) {
         let driver = self.clone();

@@ -82,6 +82,12 @@ pub trait Disk: Send + Sync + 'static {
         None
     }
 
+    /// A read of this segment has failed. A disk that keeps segments open closes it and returns true, and the read
+    /// is then tried once more.
+    fn reopen(&self, _file: FileName) -> bool {
+        false
+    }
+
     /// Whether [`Self::read_block`] always ends within the volume's timeout. If not, a call has another thread read
     /// each block that is not at hand, so that it can stop waiting.
     fn never_hangs(&self) -> bool {

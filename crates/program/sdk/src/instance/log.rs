@@ -38,6 +38,8 @@ enum Task {
     AckProof,
     Piece,
     SpillPiece,
+    /// Checking an acked spill's segments, before the files that they replace are removed.
+    Proving,
     /// Looking for another volume's files.
     Listing,
     Surveying(Box<FileSurvey>),
@@ -416,7 +418,11 @@ impl Log {
         if let Some(piece) = self.checkpoint.as_mut()?.next_piece() {
             return Some((Task::Piece, piece));
         }
-        let done = self.checkpoint.take_if(|it| it.is_acked(acked))?;
+        self.checkpoint.as_ref().filter(|it| it.is_acked(acked))?;
+        if let Some(layers) = self.layers.as_deref().filter(|it| !it.spill_is_proven()) {
+            return layers.check_the_spill().map(|check| (Task::Proving, check));
+        }
+        let done = self.checkpoint.take()?;
         self.checkpointing = false;
         let live = store.encoded_bytes();
         // After a spill, the next table uses the memory.
@@ -541,6 +547,10 @@ impl Log {
                 layers.rest_the_spill(store);
                 false
             }
+            (Some(Task::Proving), Some(layers)) if may_wait => {
+                layers.rest_the_upkeep();
+                false
+            }
             (task, _) => !matches!(task, Some(Task::Repairing)),
         }
     }
@@ -589,6 +599,10 @@ impl Log {
             (Some(Task::Record), _) => Ok(true),
             (Some(Task::Piece), _) => {
                 self.checkpoint.iter_mut().for_each(|checkpoint| checkpoint.piece_synced());
+                Ok(false)
+            }
+            (Some(Task::Proving), reply) => {
+                self.layers.iter_mut().for_each(|layers| layers.spill_is_checked(&reply));
                 Ok(false)
             }
             (Some(Task::SpillPiece), _) => {

@@ -74,6 +74,13 @@ impl SegmentCheck {
             more => format!(", and {more} more of its segments are not sound"),
         };
         let advice = "A sound file of that name, from any copy of the volume, can replace it";
-        Err(corrupt(file, format_args!("{fault}{others}. {advice}")))
+        let last_resort = match self.hashes() {
+            true => String::new(),
+            false => format!(
+                ". If this is the volume's own directory and no copy has that file, make an empty \
+                 file {file}.lost there, and the other keys can be read"
+            ),
+        };
+        Err(corrupt(file, format_args!("{fault}{others}. {advice}{last_resort}")))
     }
 }

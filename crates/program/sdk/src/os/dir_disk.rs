@@ -82,6 +82,11 @@ impl Disk for DirDisk {
         self.files.read_block(file, offset, length)
     }
 
+    fn reopen(&self, file: FileName) -> bool {
+        self.files.reopen(file);
+        true
+    }
+
     fn block_at_hand(&self, file: FileName, offset: u32, length: u32) -> Option<Vec<u8>> {
         self.files.block_at_hand(file, offset, length)
     }

@@ -43,6 +43,8 @@ pub struct Directory {
     has_shrunk: AtomicBool,
     /// The last listing found that another instance writes here. Its cache is worth keeping.
     has_a_writer: AtomicBool,
+    /// From the claim until the instance ends.
+    is_owner: AtomicBool,
     /// Most volumes never need it.
     segments: OnceLock<Box<SegmentFiles>>,
 }
@@ -64,6 +66,7 @@ impl Directory {
             report,
             has_shrunk: AtomicBool::new(false),
             has_a_writer: AtomicBool::new(false),
+            is_owner: AtomicBool::new(false),
             segments,
         }
     }
@@ -79,9 +82,10 @@ impl Directory {
 
     fn carry_out(&self, op: DiskOp) -> DiskResult {
         match op {
-            DiskOp::List { .. } => return self.list(),
+            DiskOp::List { .. } => return self.with_a_descriptor(|| self.list()),
             DiskOp::Read { file, offset, length } => {
-                return self.read(file, offset, length).map(DiskReply::Bytes).map_err(about(file));
+                let read = self.with_a_descriptor(|| self.read(file, offset, length));
+                return read.map(DiskReply::Bytes).map_err(about(file));
             }
             DiskOp::Append { file, offset, bytes, ends } if file.is_segment() => {
                 let appended = self.segments().append(&self.dir, file, (offset, &bytes), ends);
@@ -90,7 +94,13 @@ impl Directory {
             DiskOp::CheckSegments { segments, depth } => {
                 let has_a_writer = self.has_a_writer.load(Ordering::Relaxed);
                 let pages = if has_a_writer { CachedPages::Keep } else { CachedPages::Drop };
-                return self.segments().hashes.check(&self.dir, &segments, (depth, pages));
+                return self.segments().check(&self.dir, &segments, (depth, pages));
+            }
+            DiskOp::Mend { segment, bytes } => {
+                return self
+                    .segments()
+                    .mend(&self.dir, segment, &bytes)
+                    .map_err(about(segment.file));
             }
             DiskOp::Append { file, offset, bytes, .. } if file.kind == FileKind::Checkpoint => {
                 if offset == 0 && !self.report().is_worth_trying(|| self.room()) {
@@ -161,6 +171,9 @@ impl Directory {
             // After a recovery no sync follows the listing.
             *self.held() = None;
             self.has_a_writer.store(false, Ordering::Relaxed);
+            self.is_owner.store(true, Ordering::Relaxed);
+        } else if news == News::Ended {
+            self.is_owner.store(false, Ordering::Relaxed);
         } else if matches!(news, News::Reserve(_)) || self.segments.get().is_some() {
             self.segments().note(news);
         }
@@ -189,6 +202,29 @@ impl Directory {
         self.segments().open.read_from_memory(file, offset, length)
     }
 
+    /// See [`Disk::reopen`](crate::Disk::reopen).
+    pub fn reopen(&self, file: FileName) {
+        self.segments().open.close(file);
+    }
+
+    /// A burst of connections can use up a server's descriptors, which says nothing against its disk. `open` must
+    /// be one that can be repeated. A boot fails instead, and a healing tries again by itself.
+    fn with_a_descriptor<T>(&self, mut open: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+        loop {
+            match open() {
+                Err(error)
+                    if lacks_a_descriptor(&error)
+                        && self.is_owner.load(Ordering::Relaxed)
+                        && !self.report().is_healing() =>
+                {
+                    self.segments.get().into_iter().for_each(|it| it.open.close_all());
+                    std::thread::sleep(ROOM_INTERVAL);
+                }
+                opened => return opened,
+            }
+        }
+    }
+
     /// A file that is not as it was is damage, as long as the directory is there to heal in.
     fn judge(&self, checked: io::Result<()>) -> DiskResult {
         self.dir.check_in_place()?;
@@ -202,9 +238,14 @@ impl Directory {
     }
 
     fn append_and_check(&self, file: FileName, offset: u64, bytes: &[u8]) -> DiskResult {
-        let appended = self
-            .settle_inherited()
-            .and_then(|()| self.append(file, offset, bytes).map_err(about(file)));
+        // It needs descriptors only before it writes. Damage must not go unseen while it waits for them.
+        let appended = self.with_a_descriptor(|| {
+            let append = |()| self.append(file, offset, bytes).map_err(about(file));
+            match self.settle_inherited().and_then(append) {
+                Err(it) if lacks_a_descriptor(&it) => self.needed().check(&self.dir).and(Err(it)),
+                appended => appended,
+            }
+        });
         let checked = match appended {
             // After a failed sync, the disk is not trusted with a healing.
             Err(it)

@@ -9,6 +9,7 @@ mod held;
 mod host_log;
 mod inherited;
 mod listeners;
+mod lost;
 mod maker;
 mod needed;
 mod notice;

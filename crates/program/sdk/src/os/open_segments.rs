@@ -51,6 +51,15 @@ impl OpenSegments {
         let _closed_outside_the_lock = self.files().remove(&name);
     }
 
+    /// Gives their descriptors back.
+    pub fn close_all(&self) {
+        let _closed_outside_the_lock = std::mem::take(&mut *self.files());
+    }
+
+    pub fn is_distrusted(&self, name: FileName) -> bool {
+        self.damaged().contains(&name)
+    }
+
     pub fn distrust(&self, name: FileName, is_damaged: bool) {
         if is_damaged {
             self.damaged().insert(name)

@@ -2,9 +2,12 @@
 
 use super::host_log::tell_host;
 use super::inherited::about;
+use super::lost;
 use super::open_segments::OpenSegments;
 use super::reserve::ReserveFile;
 use super::segment_hashes::{SegmentHashes, has_hash};
+use super::stored::CachedPages;
+use crate::disk::{SegmentDepth, SegmentFault, lacks_a_descriptor};
 use crate::{DiskReply, DiskResult, Ends, FileName, News};
 use std::fs::File;
 use std::io::{self, ErrorKind};
@@ -43,6 +46,53 @@ impl SegmentFiles {
         self.finish(dir, &file, Listed { file: name, length: offset + bytes.len() as u64, hash })
     }
 
+    /// It writes the same bytes in place, which can harm no reader and needs no room.
+    pub fn mend(&self, dir: &Dir, segment: Listed, bytes: &[u8]) -> DiskResult {
+        let name = segment.file.to_string();
+        let file = match dir.open_to_rewrite(&name) {
+            Err(error) if !lacks_a_descriptor(&error) => {
+                dir.remove_if_present(&name)?;
+                self.reserve.spend_on(dir, || dir.create(&name))
+            }
+            opened => opened,
+        }?;
+        self.reserve.spend_on(dir, || file.write_all_at(bytes, 0))?;
+        file.sync_data()?;
+        self.open.close(segment.file);
+        let reply = self.finish(dir, &file, segment)?;
+        if reply == DiskReply::Done {
+            lost::forget(dir, segment.file);
+            tell_host(format_args!(
+                "warning: the volume's new file {name} was damaged, and has been written again"
+            ));
+        }
+        Ok(reply)
+    }
+
+    /// Also keeps the [notes](lost) of the segments that this owner has reported.
+    pub fn check(
+        &self,
+        dir: &Dir,
+        segments: &[Listed],
+        how: (SegmentDepth, CachedPages),
+    ) -> DiskResult {
+        let reply = self.hashes.check(dir, segments, how)?;
+        let faults = match &reply {
+            DiskReply::Unsound(faults) => &faults[..],
+            DiskReply::Done => &[],
+            _ => return Ok(reply),
+        };
+        for file in segments.iter().map(|it| it.file).filter(|it| self.open.is_distrusted(*it)) {
+            match faults.iter().find(|it| it.0 == file) {
+                Some((_, SegmentFault::Damaged)) => {}
+                Some(_) => self.reserve.spend_on(dir, || lost::note(dir, file))?,
+                None if how.0 == SegmentDepth::Length => {}
+                None => lost::forget(dir, file),
+            }
+        }
+        Ok(reply)
+    }
+
     /// The files that it replaces are removed next, so it must be sound.
     fn finish(&self, dir: &Dir, file: &File, listed: Listed) -> DiskResult {
         dir.prepare_sync()?.sync()?;
@@ -61,6 +111,7 @@ impl SegmentFiles {
         let removed = dir.remove_if_present(&name.to_string());
         self.open.close(name);
         self.hashes.forget(name);
+        lost::forget(dir, name);
         // A boot passes over a directory that has taken the name.
         removed.or_else(|it| {
             if it.kind() == ErrorKind::IsADirectory { Ok(()) } else { Err(about(name)(it)) }

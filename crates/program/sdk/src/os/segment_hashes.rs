@@ -1,13 +1,16 @@
 //! Checks segments against an inventory, on several threads, and remembers which it has hashed.
 
+use super::inherited::about;
+use super::lost;
 use super::stored::{CachedPages, StoredFile};
 use crate::disk::{SegmentDepth, SegmentFault, is_shortage};
 use crate::signals::with_signals_blocked;
 use crate::{DiskReply, DiskResult, FileName};
+use rustix::fs::{AtFlags, StatxFlags, statx};
 use std::collections::HashMap;
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::os::fd::AsFd;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -24,7 +27,7 @@ const LONGEST_TURN: Duration = Duration::from_millis(500);
 struct SegmentStamp {
     inode: u64,
     length: u64,
-    changed: (i64, i64),
+    changed: (i64, u32),
 }
 
 /// What was found of a file while it had this stamp. It has been synced.
@@ -49,7 +52,7 @@ impl SegmentHashes {
     ) -> DiskResult {
         let (mut faults, mut unknown) = (Vec::new(), Vec::new());
         for listed in segments {
-            match self.recall(dir, listed, depth)? {
+            match self.recall(dir, listed, depth) {
                 Some(fault) => faults.extend(fault.map(|fault| (listed.file, fault))),
                 None => unknown.push(listed),
             }
@@ -73,9 +76,23 @@ impl SegmentHashes {
             Vec::from_iter(theirs.chain(own))
         });
         let is_finished = verdicts.len() == unknown.len();
+        let mut failure = None;
         for (file, verdict) in verdicts {
-            faults.extend(verdict.map_err(super::inherited::about(file))?.map(|it| (file, it)));
+            match verdict {
+                Ok(fault) => faults.extend(fault.map(|it| (file, it))),
+                Err(error) if is_shortage(&error) => failure = Some(about(file)(error)),
+                Err(error) => return Err(about(file)(error)),
+            }
         }
+        if depth == SegmentDepth::Length {
+            faults.retain(|it| {
+                it.1 == SegmentFault::Damaged || !lost::is_noted(dir, it.0).unwrap_or(false)
+            });
+        }
+        // One file that cannot be opened must not hide that another has gone.
+        failure
+            .filter(|_| depth != SegmentDepth::Length || faults.is_empty())
+            .map_or(Ok(()), Err)?;
         faults.sort_unstable_by_key(|it| it.0);
         Ok(match faults.is_empty() {
             _ if !is_finished => DiskReply::Unfinished,
@@ -107,15 +124,14 @@ impl SegmentHashes {
         dir: &Dir,
         listed: &Listed,
         depth: SegmentDepth,
-    ) -> io::Result<Option<Option<SegmentFault>>> {
+    ) -> Option<Option<SegmentFault>> {
         let seen = self.seen().get(&listed.file).copied();
-        let Some(seen) = seen.filter(|_| depth != SegmentDepth::Rehash) else { return Ok(None) };
-        let Some(file) = dir.open_if_regular(&listed.file.to_string())? else {
-            return Ok(Some(Some(SegmentFault::Missing)));
-        };
+        let seen = seen.filter(|_| depth != SegmentDepth::Rehash)?;
         let matches = seen.matches.or((depth == SegmentDepth::Length).then_some(true));
-        let is_unchanged = SegmentStamp::of(&file)? == seen.stamp;
-        Ok(matches.filter(|_| is_unchanged).map(|it| (!it).then_some(SegmentFault::Damaged)))
+        // This needs no descriptor, and no right to read the file.
+        let is_unchanged =
+            SegmentStamp::at(dir, &listed.file.to_string()).is_ok_and(|it| it == seen.stamp);
+        matches.filter(|_| is_unchanged).map(|it| (!it).then_some(SegmentFault::Damaged))
     }
 
     fn examine(
@@ -151,8 +167,14 @@ impl SegmentHashes {
 
 impl SegmentStamp {
     fn of(file: &File) -> io::Result<Self> {
-        let it = file.metadata()?;
-        Ok(Self { inode: it.ino(), length: it.len(), changed: (it.ctime(), it.ctime_nsec()) })
+        Self::at(file, "")
+    }
+
+    fn at(dir: impl AsFd, name: &str) -> io::Result<Self> {
+        let wanted = StatxFlags::INO | StatxFlags::SIZE | StatxFlags::CTIME;
+        let it = statx(dir, name, AtFlags::SYMLINK_NOFOLLOW | AtFlags::EMPTY_PATH, wanted)?;
+        let changed = (it.stx_ctime.tv_sec, it.stx_ctime.tv_nsec);
+        Ok(Self { inode: it.stx_ino, length: it.stx_size, changed })
     }
 }
 

@@ -8,7 +8,7 @@ use super::pointer::BlockPointer;
 use super::reader::{BlockAddress, ReadFailure, SegmentReader};
 use crate::format::segment_key::SegmentSalt;
 use crate::wiped::Wiped;
-use std::io;
+use std::io::{self, ErrorKind::TimedOut, ErrorKind::WouldBlock};
 use std::sync::{Arc, OnceLock, Weak};
 use tallyguard_layout::Listed;
 use tallyguard_layout::block::{self, FRAMING_LEN};
@@ -110,8 +110,18 @@ impl SealedSegment {
             let opened = is_true.then(|| self.open(at.offset, Wiped(stored))).flatten();
             opened.map(Arc::new).ok_or_else(|| self.damaged())
         };
-        let stored = stored.map_err(|error| ReadFailure { file: self.facts.listed.file, error });
-        stored.and_then(open).inspect_err(|failure| {
+        let file = self.facts.listed.file;
+        let check =
+            |it: io::Result<_>| it.map_err(|error| ReadFailure { file, error }).and_then(open);
+        let checked = check(stored).or_else(|failure| {
+            // A sound file may have taken the name of the one that is open.
+            let was_late = matches!(failure.error.kind(), TimedOut | WouldBlock);
+            match !was_late && reader.source.reopen(file) {
+                true => check(reader.fetch(self.address_of(at)?)),
+                false => Err(failure),
+            }
+        });
+        checked.inspect_err(|failure| {
             if failure.is_damage() {
                 reader.source.note_damage(failure);
             }

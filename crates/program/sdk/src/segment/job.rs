@@ -2,6 +2,7 @@
 
 use super::cursor::{KeyBounds, MergedCursor, PageSource};
 use super::reader::{BlockSource, ReadFailure, SegmentReader};
+use super::recipe::SegmentRecipe;
 use super::run::{RunParts, RunWalk, SegmentPart};
 use super::writer::SegmentWriter;
 use crate::disk::DiskOp;
@@ -31,6 +32,8 @@ pub(crate) struct BuiltSegment {
     pub(super) moved: Vec<SegmentPart>,
     /// The least key that each input has left.
     pub(super) rests: Vec<Option<Wiped>>,
+    /// That of `made`.
+    pub recipe: Option<Box<SegmentRecipe>>,
 }
 
 impl BuiltSegment {
@@ -64,6 +67,8 @@ struct JobWork {
     output: JobOutput,
     cursor: MergedCursor,
     inputs: usize,
+    /// A merge's inputs.
+    runs: Vec<RunParts>,
     /// The inputs' segments that could go to the output as they are, with their inputs, last first.
     movable: Vec<(usize, SegmentPart)>,
 }
@@ -78,7 +83,7 @@ impl JobOutput {
 impl SegmentJob {
     pub(super) fn spill(output: JobOutput, table: Box<dyn PageSource>, from: &[u8]) -> Self {
         let cursor = MergedCursor::new([table].into_iter(), KeyBounds::new(from, None));
-        Self::writing(JobWork { output, cursor, inputs: 1, movable: Vec::new() })
+        Self::writing(JobWork { output, cursor, inputs: 1, runs: Vec::new(), movable: Vec::new() })
     }
 
     /// Segments that overlap no other are moved unread, so keys that are loaded in order are written once.
@@ -99,6 +104,7 @@ impl SegmentJob {
             let built = BuiltSegment {
                 job: output.job,
                 made: None,
+                recipe: None,
                 moved: moved.iter().map(|(_, part)| (*part).clone()).collect(),
                 rests: (0..inputs.len()).map(rest).collect(),
             };
@@ -107,7 +113,13 @@ impl SegmentJob {
         let movable = parts.iter().rev().filter(|(_, part)| output.can_take_as_it_is(part));
         let movable = movable.map(|(input, part)| (*input, (*part).clone())).collect();
         let cursor = MergedCursor::new(inputs.iter().map(RunWalk::scanning), KeyBounds::default());
-        Self::writing(JobWork { output, cursor, inputs: inputs.len(), movable })
+        Self::writing(JobWork {
+            output,
+            cursor,
+            inputs: inputs.len(),
+            runs: inputs.to_vec(),
+            movable,
+        })
     }
 
     fn writing(work: JobWork) -> Self {
@@ -131,8 +143,11 @@ impl SegmentJob {
         }
         let rest = |input| work.cursor.key_of(input).map(|key| Wiped(key.to_vec()));
         let rests = (0..work.inputs).map(rest).collect();
+        let (plan, is_oldest) = (work.output.writer.plan.clone(), work.output.is_oldest);
         let (append, made) = work.output.writer.finish().unzip();
-        let built = BuiltSegment { job: self.id, made, moved: Vec::new(), rests };
+        let recipe =
+            made.as_ref().map(|it| SegmentRecipe::new(it, &work.runs, plan, is_oldest).into());
+        let built = BuiltSegment { job: self.id, made, moved: Vec::new(), rests, recipe };
         let Some(append) = append else { return Ok(JobPiece::Done(built)) };
         self.stage = JobStage::Written(built);
         Ok(JobPiece::Append(append))

@@ -49,6 +49,11 @@ pub trait BlockSource: Sync {
         wanted.iter().map(|it| self.read_within(*it, patience)).collect()
     }
 
+    /// Has later reads go by the file's name again. Returns whether they may then give other bytes.
+    fn reopen(&self, _file: FileName) -> bool {
+        false
+    }
+
     /// Hears that a read has shown a file to be damaged.
     fn note_damage(&self, _failure: &ReadFailure) {}
 }

@@ -218,7 +218,7 @@ impl Runs {
 
     /// Returns the segments that it replaced, and whether it finished the spill.
     pub fn land(&mut self, built: BuiltSegment) -> (Vec<RetiredSegment>, bool) {
-        let BuiltSegment { job, made, moved, mut rests } = built;
+        let BuiltSegment { job, made, moved, mut rests, .. } = built;
         let (list, is_done) = (self.list(), rests.iter().all(Option::is_none));
         let place = list.place_of(job);
         let (output, inputs) = list.runs[place].split_last_mut().expect("a job has its output");

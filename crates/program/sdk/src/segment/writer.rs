@@ -58,10 +58,19 @@ impl SealedBytes {
     }
 }
 
+/// With the entries, this fixes every byte of a segment.
+#[derive(Clone)]
+pub(super) struct SegmentPlan {
+    pub keys: Keys,
+    file: FileName,
+    sizes: SegmentSizes,
+    has_filters: bool,
+}
+
 pub(super) struct SegmentWriter {
+    pub plan: SegmentPlan,
     out: SealedBytes,
     salt: SegmentSalt,
-    sizes: SegmentSizes,
     block: Wiped,
     block_bound: Wiped,
     index: IndexBuilder,
@@ -78,7 +87,12 @@ pub(super) struct SegmentWriter {
 
 impl SegmentWriter {
     pub fn new(keys: &Keys, file: FileName, sizes: SegmentSizes, has_filters: bool) -> Self {
-        let (cipher, salt, unflushed) = segment_key::create(keys, file);
+        Self::of(SegmentPlan { keys: keys.clone(), file, sizes, has_filters })
+    }
+
+    pub fn of(plan: SegmentPlan) -> Self {
+        let SegmentPlan { file, has_filters, .. } = plan;
+        let (cipher, salt, unflushed) = segment_key::create(&plan.keys, file);
         let out = SealedBytes { file, cipher, unflushed, hasher: blake3::Hasher::new() };
         let [block, block_bound, group_bound, first_key, last_key] = Default::default();
         let [index, root] = Default::default();
@@ -86,7 +100,7 @@ impl SegmentWriter {
             group_offset: out.length(),
             out,
             salt,
-            sizes,
+            plan,
             block,
             block_bound,
             index,
@@ -117,7 +131,7 @@ impl SegmentWriter {
         } else {
             assert!(self.last_key[..] < *entry.key, "a segment's keys are in order");
             // BLAKE3 hashes four whole chunks at once, so a little over 4 KiB takes a third as long as a little under.
-            if self.block.len().max(entry.encoded_len()) >= self.sizes.block {
+            if self.block.len().max(entry.encoded_len()) >= self.plan.sizes.block {
                 piece = self.end_block_before(entry.key);
             }
         }
@@ -133,19 +147,22 @@ impl SegmentWriter {
         self.end_block();
         self.block_bound.set_to(bound_between(&self.last_key, key));
         let group_bytes = (self.out.length() - self.group_offset) as usize;
-        if self.index.children() < BLOCKS_A_GROUP && group_bytes < BLOCKS_A_GROUP * self.sizes.block
+        if self.index.children() < BLOCKS_A_GROUP
+            && group_bytes < BLOCKS_A_GROUP * self.plan.sizes.block
         {
             return None;
         }
         self.end_group();
         self.group_bound.set_to(&self.block_bound);
-        (self.out.unflushed.len() >= self.sizes.piece).then(|| self.out.flush(false))
+        (self.out.unflushed.len() >= self.plan.sizes.piece).then(|| self.out.flush(false))
     }
 
     fn end_block(&mut self) {
         if self.out.unflushed.is_empty() {
             // A piece ends within a group of its size.
-            self.out.unflushed.reserve(self.sizes.piece + 2 * BLOCKS_A_GROUP * self.sizes.block);
+            self.out
+                .unflushed
+                .reserve(self.plan.sizes.piece + 2 * BLOCKS_A_GROUP * self.plan.sizes.block);
         }
         let pointer = self.out.seal(&mut self.block);
         self.index.push(&self.block_bound, &[pointer.encode()]);
@@ -155,7 +172,7 @@ impl SegmentWriter {
         let span = self.out.pointer_from(self.group_offset);
         let mut pointers = vec![self.out.seal(&mut self.index.take()).encode(), span.encode()];
         if let Some(hashes) = &mut self.hashes {
-            let mut shards = filter::build(hashes, self.sizes.block);
+            let mut shards = filter::build(hashes, self.plan.sizes.block);
             pointers.extend(shards.iter_mut().map(|shard| self.out.seal(shard).encode()));
             hashes.clear();
         }

@@ -159,7 +159,7 @@ impl MemoryTable {
         self.pages.insert(self.pages.len(), page);
     }
 
-    pub(super) fn walk(&self) -> Box<dyn PageSource> {
+    pub fn walk(&self) -> Box<dyn PageSource> {
         Box::new(TableWalk { table: self.clone(), next: None })
     }
 }

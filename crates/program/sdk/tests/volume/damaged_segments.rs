@@ -1,7 +1,7 @@
 //! What boots, reads, merges and the scrub do about a segment that is damaged or gone.
 
 use crate::rig::{Event, Rig};
-use crate::spills::{filled, segments, spilling_rig};
+use crate::spills::{assert_no_file_is_left_over, filled, segments, spilling_rig};
 #[cfg(debug_assertions)]
 use tallyguard_protocol::planted::Bug;
 use tallyguard_sdk::instance::Purpose;
@@ -78,6 +78,64 @@ fn a_launch_that_checks_later_boots_on_damage_which_its_scrub_then_reports() {
     assert_eq!(rig.content(owner), Ok(content));
     rig.instance(owner).check_files();
     assert_eq!(news_of_segments(&mut rig, owner), [News::SegmentIsSound(file)]);
+}
+
+/// Refuses the program's next `count` operations that are `wanted`, for lack of a permission.
+fn refuse(rig: &mut Rig, program: usize, count: usize, wanted: impl Fn(&DiskOp) -> bool) {
+    let is_wanted = |event: &Event| matches!(event, Event::Write(_, op) if wanted(op));
+    for _ in 0..count {
+        let lane = (0..1000).find_map(|_| {
+            while rig.step_where(|event| !is_wanted(event)) {}
+            rig.instance(program).tick();
+            match rig.programs[program].events.extract_if(.., |it| is_wanted(it)).next() {
+                Some(Event::Write(lane, _)) => Some(lane),
+                _ => None,
+            }
+        });
+        let lane = lane.expect("it asks again");
+        rig.instance(program).disk_done(lane, Err(std::io::ErrorKind::PermissionDenied.into()));
+    }
+}
+
+fn is_a_check(op: &DiskOp) -> bool {
+    matches!(op, DiskOp::CheckSegments { .. })
+}
+
+#[test]
+fn the_scrub_gives_its_verdict_only_once_it_has_read_each_segment_that_it_could_not_open() {
+    let mut rig = spilling_rig(0);
+    filled(&mut rig, 200);
+    let all = segments(&rig, 0);
+    rig.checks_later = true;
+    flip(&mut rig, 0, all[0]);
+    let owner = rig.boot(0).unwrap();
+    refuse(&mut rig, owner, all.len(), is_a_check);
+    let news = news_of_segments(&mut rig, owner);
+    assert!(news.contains(&News::Scrubbed { are_sound: false }), "{news:?}");
+}
+
+#[test]
+fn a_check_of_lengths_and_a_removal_that_meet_a_shortage_are_asked_for_again() {
+    let mut rig = spilling_rig(0);
+    let (owner, _) = filled(&mut rig, 200);
+    let last = segments(&rig, 0).pop().unwrap();
+    rig.disks[0].visible.0.remove(&last);
+    rig.instance(owner).check_files();
+    refuse(&mut rig, owner, 4, is_a_check);
+    assert!(news_of_segments(&mut rig, owner).contains(&News::SegmentIsDamaged(last)));
+
+    let mut rig = spilling_rig(0);
+    let (owner, _) = filled(&mut rig, 200);
+    (0..600)
+        .for_each(|key| _ = rig.start_put(owner, &format!("{:05}", key % 200), &"n".repeat(100)));
+    refuse(
+        &mut rig,
+        owner,
+        1,
+        |op| matches!(op, DiskOp::Remove(it) if it.iter().any(|it| it.is_segment())),
+    );
+    rig.rest();
+    assert_no_file_is_left_over(&rig);
 }
 
 #[test]

@@ -17,6 +17,7 @@ mod joined_reads;
 mod keyless;
 mod large_reads;
 mod moves;
+mod new_segments;
 mod ports;
 mod quorum_replies;
 mod real_io;

@@ -4,11 +4,13 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+use tallyguard_layout::Listed;
+use tallyguard_protocol::ids::Hash;
 use tallyguard_sdk::blocking::Volume;
 use tallyguard_sdk::enclave::Dir;
 use tallyguard_sdk::testbed::MemoryMesh;
 use tallyguard_sdk::{Code, DirDisk, DiskThreads, Error, Options, SpillLimits};
-use tallyguard_sdk::{Standby, StandbyState};
+use tallyguard_sdk::{Directory, DiskOp, DiskReply, FileName, SegmentDepth, Standby, StandbyState};
 
 const KEYS: u32 = 2000;
 
@@ -88,9 +90,44 @@ fn a_sound_file_that_takes_a_damaged_segments_name_repairs_a_running_volume_and_
     }
     fs::write(dir.path().join("sound"), sound).unwrap();
     fs::rename(dir.path().join("sound"), &path).unwrap();
-    // It has the damaged file open until the mesh has confirmed that it is the owner.
-    while check_all(volume.pipelined(), 1).is_err() {}
+    check_all(volume.pipelined(), 1).unwrap();
     check_all(open(&mesh, dir.path()).unwrap().pipelined(), 1).unwrap();
+}
+
+#[test]
+fn no_read_fails_on_a_segment_that_was_replaced_before_any_met_its_damage() {
+    let (mesh, dir) = filled();
+    let (volume, path) = (open(&mesh, dir.path()).unwrap(), segments(dir.path()).remove(0));
+    check_all(volume.pipelined(), 1).unwrap();
+    fs::write(dir.path().join("sound"), damage(&path)).unwrap();
+    fs::rename(dir.path().join("sound"), &path).unwrap();
+    check_all(volume.pipelined(), 1).unwrap();
+}
+
+#[test]
+fn an_owner_notes_a_lost_segment_so_that_its_directory_boots_with_checks_later_and_no_other_does() {
+    let losses: [fn(&Path); 2] =
+        [|it| fs::remove_file(it).unwrap(), |it| fs::write(it, "").unwrap()];
+    for lose in losses {
+        let (mesh, dir) = filled();
+        let (volume, path) = (open(&mesh, dir.path()).unwrap(), segments(dir.path()).remove(0));
+        let file = FileName::parse(path.file_name().unwrap().to_str().unwrap()).unwrap();
+        let sound = fs::read(&path).unwrap();
+        let listed =
+            Listed { file, length: sound.len() as u64, hash: Hash(blake3::hash(&sound).into()) };
+        let passes = |depth| {
+            let check = DiskOp::CheckSegments { segments: vec![listed], depth };
+            Directory::new(Dir::at(dir.path()).unwrap()).perform(check).unwrap() == DiskReply::Done
+        };
+        lose(&path);
+        assert!(!passes(SegmentDepth::Length));
+        volume.close().unwrap();
+        assert!(passes(SegmentDepth::Length) && !passes(SegmentDepth::Hash));
+        assert_eq!(open(&mesh, dir.path()).unwrap_err().code(), Code::Corrupt);
+        fs::write(&path, sound).unwrap();
+        open(&mesh, dir.path()).unwrap().destroy().unwrap();
+        assert_eq!(dir.path().read_dir().unwrap().count(), 0);
+    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! How much of a roomy disk a volume with segments takes, and how long its writes wait to keep that low.
 
 use crate::rig::{OPTIONS, Rig};
-use crate::spills::{is_of_a_merge, spilling_rig};
+use crate::spills::{assert_no_file_is_left_over, is_of_a_merge, spilling_rig};
 use tallyguard_sdk::{SpillLimits, TICK};
 
 const TABLE_BYTES: usize = 64 << 10;
@@ -18,8 +18,8 @@ struct SpreadWriter {
 }
 
 impl SpreadWriter {
-    fn filled() -> Self {
-        let mut rig = spilling_rig(0);
+    fn filled(seed: u64) -> Self {
+        let mut rig = spilling_rig(seed);
         rig.options.spills = SpillLimits { easy_runs: 20, ..SpillLimits::scaled_to(TABLE_BYTES) };
         let owner = rig.boot(0).unwrap();
         let mut writer = Self { rig, owner, writes: 0, peak: 0.0 };
@@ -57,14 +57,14 @@ impl SpreadWriter {
 
 #[test]
 fn updates_that_outrun_merges_leave_room_for_the_reserve_within_twice_the_data() {
-    let mut writer = SpreadWriter::filled();
+    let mut writer = SpreadWriter::filled(0);
     (0..2 * KEYS).for_each(|_| writer.write());
     assert!(writer.peak < 1.85, "{}", writer.peak);
 }
 
-#[test]
-fn no_merge_makes_a_second_copy_of_what_a_long_read_holds() {
-    let mut writer = SpreadWriter::filled();
+/// Returns what the files take once the read has ended, and the merges with it.
+fn read_beside_writes(seed: u64) -> f64 {
+    let mut writer = SpreadWriter::filled(seed);
     writer.write_until_the_files_take(1.6);
     let held = writer.rig.instance(writer.owner).hold_state().unwrap();
     (0..KEYS / 20).for_each(|_| writer.write());
@@ -74,14 +74,23 @@ fn no_merge_makes_a_second_copy_of_what_a_long_read_holds() {
 
     drop(held);
     writer.rig.rest();
+    assert_no_file_is_left_over(&writer.rig);
     writer.peak = 0.0;
     writer.note_size();
-    assert!(writer.peak < 1.4, "{}", writer.peak);
+    writer.peak
+}
+
+/// In a third of the runs the read begins when no further merge into the oldest run is due.
+#[test]
+fn no_merge_makes_a_second_copy_of_what_a_long_read_holds() {
+    let at_rest = Vec::from_iter((0..5).map(read_beside_writes));
+    let are_within = at_rest.iter().all(|it| *it < 1.55) && at_rest.iter().any(|it| *it < 1.4);
+    assert!(are_within, "{at_rest:?}");
 }
 
 #[test]
 fn reads_that_follow_each_other_without_end_do_not_stop_merges() {
-    let mut writer = SpreadWriter::filled();
+    let mut writer = SpreadWriter::filled(0);
     for _ in 0..40 {
         let _held = writer.rig.instance(writer.owner).hold_state().unwrap();
         (0..KEYS / 10).for_each(|_| writer.write());
@@ -92,7 +101,7 @@ fn reads_that_follow_each_other_without_end_do_not_stop_merges() {
 
 #[test]
 fn no_write_times_out_however_slow_merges_are_and_however_many_wait_before_it() {
-    let mut writer = SpreadWriter::filled();
+    let mut writer = SpreadWriter::filled(0);
     writer.write_until_the_files_take(1.6);
     let keys = Vec::from_iter((0..KEYS).map(|_| writer.next_key()));
     let (rig, owner, value) = (&mut writer.rig, writer.owner, "v".repeat(VALUE_BYTES));

@@ -35,7 +35,7 @@ pub fn segments(rig: &Rig, disk: usize) -> Vec<FileName> {
     rig.disks[disk].visible.0.keys().copied().filter(|file| file.is_segment()).collect()
 }
 
-fn assert_no_file_is_left_over(rig: &Rig) {
+pub fn assert_no_file_is_left_over(rig: &Rig) {
     let files = rig.files(0);
     let mut needed = Vec::from_iter(verify(&files, rig.head().digest).unwrap().files());
     needed.sort_by_key(|it| it.file);

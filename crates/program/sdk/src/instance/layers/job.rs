@@ -1,5 +1,6 @@
 //! Work that is too slow for the volume's lock.
 
+use super::proofs::UnprovenSegment;
 use crate::SpillLimits;
 use crate::disk::Lane;
 use crate::segment::{BlockSource, JobPiece, ReadFailure, SegmentJob};
@@ -15,6 +16,8 @@ pub struct VolumeJob(pub(super) VolumeWork);
 
 pub(super) enum VolumeWork {
     Piece(BuildPlace, Box<SegmentJob>),
+    /// All of a segment that was damaged before what it replaces had gone.
+    Remake(UnprovenSegment),
     /// A table that has been spilled.
     Wipe(MemoryTable),
 }
@@ -27,7 +30,13 @@ pub(super) struct BuildPlace {
 }
 
 /// What a [`VolumeJob`] has made.
-pub struct DoneJob(pub(super) Option<MadePiece>);
+pub struct DoneJob(pub(super) DoneWork);
+
+pub(super) enum DoneWork {
+    Piece(MadePiece),
+    Remade(Result<Vec<u8>, ReadFailure>),
+    Wiped,
+}
 
 pub(super) struct MadePiece {
     pub place: BuildPlace,
@@ -46,6 +55,7 @@ impl VolumeJob {
     pub fn lane(&self) -> Lane {
         match self.0 {
             VolumeWork::Piece(place, _) => place.lane,
+            VolumeWork::Remake(_) => Lane::Merge,
             VolumeWork::Wipe(_) => Lane::Background,
         }
     }
@@ -54,13 +64,16 @@ impl VolumeJob {
     pub fn run(self, disk: &dyn BlockSource) -> DoneJob {
         DoneJob(match self.0 {
             VolumeWork::Piece(place, mut job) => {
-                Some(MadePiece { place, piece: job.next_piece(disk), job })
+                DoneWork::Piece(MadePiece { place, piece: job.next_piece(disk), job })
+            }
+            VolumeWork::Remake(UnprovenSegment { recipe, table }) => {
+                DoneWork::Remade(recipe.follow(table.map(|it| it.walk()), disk))
             }
             VolumeWork::Wipe(table) => {
                 let is_large = table.encoded_bytes >= LEAST_RELEASED_TABLE;
                 drop(table);
                 is_large.then(crate::heap::release_free_pages);
-                None
+                DoneWork::Wiped
             }
         })
     }

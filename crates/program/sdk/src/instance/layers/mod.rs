@@ -10,8 +10,10 @@ mod build;
 mod job;
 mod listing;
 mod pace;
+mod proofs;
 mod room;
 mod scrub;
+mod upkeep;
 
 pub use job::{DoneJob, VolumeJob};
 pub(super) use pace::PaceTime;
@@ -23,18 +25,20 @@ use super::{Output, Outputs};
 use crate::disk::{DiskOp, DiskReply, DiskResult, FileKind, FileName, Lane, News, is_shortage};
 use crate::format::Keys;
 use crate::segment::ReadFailure;
-use crate::store::{MemoryTable, Store};
+use crate::store::Store;
 use crate::{Error, SpillLimits};
 use build::SegmentBuild;
-use job::{BuildPlace, MadePiece, VolumeWork};
+use job::{BuildPlace, DoneWork, MadePiece};
 use listing::SegmentListing;
 use pace::WritePace;
+use proofs::SegmentProofs;
 use room::DiskRoom;
 use scrub::SegmentScrub;
 use std::io::ErrorKind::TimedOut;
 use std::time::Duration;
 use tallyguard_layout::Listed;
 use tallyguard_protocol::planted::Bug;
+use upkeep::UpkeepTask;
 
 /// Replaced segments keep their room until an ack, so merges stop when this many inventories wait for one.
 const MOST_UNACKED: usize = 2;
@@ -50,8 +54,7 @@ pub(super) struct InheritedLayers<'a> {
 /// What the merge lane's outstanding operation is for.
 enum MergeTask {
     Piece,
-    Removing,
-    Checking,
+    Upkeep(UpkeepTask),
 }
 
 pub(super) struct LayerFiles {
@@ -66,7 +69,11 @@ pub(super) struct LayerFiles {
     spill: Option<SegmentBuild>,
     merge: Option<SegmentBuild>,
     merge_task: Option<MergeTask>,
-    unwiped: Vec<MemoryTable>,
+    /// Stores check their own files, so with copies nothing waits for a proof.
+    has_copies: bool,
+    proofs: SegmentProofs,
+    upkeep_rests: bool,
+    upkeep_backoff: Backoff,
     /// An instance that only reads changes no file, so it merges nothing.
     may_merge: bool,
     /// After a step that lacked room or a copy to read.
@@ -110,7 +117,10 @@ impl LayerFiles {
             spill: None,
             merge: None,
             merge_task: None,
-            unwiped: Vec::new(),
+            has_copies,
+            proofs: SegmentProofs::default(),
+            upkeep_rests: false,
+            upkeep_backoff: Backoff::default(),
             may_merge: false,
             is_resting: false,
             backoff: Backoff::default(),
@@ -131,11 +141,14 @@ impl LayerFiles {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.disk_is_idle() && self.merge.is_none() && self.listing.is_settled()
+        self.disk_is_idle()
+            && self.merge.is_none()
+            && self.listing.is_settled()
+            && !self.scrub.holds_up_a_close()
     }
 
     pub fn wants_tick(&self) -> bool {
-        self.is_resting || self.spill_rests || self.listing.has_readers()
+        self.is_resting || self.spill_rests || self.upkeep_rests || self.listing.has_readers()
     }
 
     pub fn tick(&mut self, ownership: &Ownership) {
@@ -145,6 +158,9 @@ impl LayerFiles {
         }
         if self.spill_rests && self.spill_backoff.tick(false, 0) {
             self.spill_rests = false;
+        }
+        if self.upkeep_rests && self.upkeep_backoff.tick(false, 0) {
+            self.upkeep_rests = false;
         }
         if ownership.course == Course::Serve {
             self.listing.look_at_readers();
@@ -165,7 +181,7 @@ impl LayerFiles {
             self.room.ask_again();
             return Some(News::Reserve(reserve));
         }
-        self.scrub.note_confirmed(ownership.watermarks.confirmed);
+        self.scrub.note_confirmed(ownership.watermarks.confirmed, store.runs());
         self.scrub.news.pop_front().or_else(|| self.room.warning())
     }
 }
@@ -208,11 +224,15 @@ impl LayerFiles {
         let spill_lags = self.pace.spill_lags(self.room.table_bytes);
         let piece = self.spill.as_mut().and_then(|build| build.next_job(spill_lags));
         let piece = piece.or_else(|| self.merge.as_mut()?.next_job(self.pace.merges_lag()));
-        piece.or_else(|| self.unwiped.pop().map(|table| VolumeJob(VolumeWork::Wipe(table))))
+        piece.or_else(|| self.proofs.next_job())
     }
 
     pub fn job_done(&mut self, done: DoneJob, store: &mut Store, bare: &mut BareInstance) {
-        let Some(MadePiece { place, job, piece }) = done.0 else { return };
+        let MadePiece { place, job, piece } = match done.0 {
+            DoneWork::Piece(piece) => piece,
+            DoneWork::Remade(made) => return self.take_remade(made, bare),
+            DoneWork::Wiped => return,
+        };
         let mut builds = self.spill.iter_mut().chain(&mut self.merge);
         let Some(build) = builds.find(|build| build.place == place) else { return };
         match piece {
@@ -267,9 +287,11 @@ impl LayerFiles {
     /// Lands the lane's step, if all of it is synced.
     fn land(&mut self, lane: Lane, store: &mut Store) {
         let build = if lane == Lane::Merge { &mut self.merge } else { &mut self.spill };
-        let Some(built) = build.as_mut().and_then(SegmentBuild::take_built) else { return };
+        let Some(mut built) = build.as_mut().and_then(SegmentBuild::take_built) else { return };
         *build = None;
         self.listing.has_unlisted |= built.file().is_some();
+        let is_kept = !self.has_copies && !Bug::NewSegmentsNeedNoProof.is_planted();
+        let recipe = built.recipe.take().filter(|_| is_kept);
         let landed = store.land(built);
         if lane == Lane::Merge {
             self.listing.note_merge(landed.retired);
@@ -278,7 +300,7 @@ impl LayerFiles {
             self.spill_backoff = Backoff::default();
         }
         self.has_compacted &= landed.spilled.is_none();
-        self.unwiped.extend(landed.spilled);
+        self.proofs.note_step(recipe, landed.spilled);
         self.room.note_runs(store.runs());
     }
 
@@ -317,6 +339,7 @@ impl LayerFiles {
     ) {
         self.listing.note_acked(ownership.acked());
         self.land(Lane::Merge, store);
+        self.scrub.note_confirmed(ownership.watermarks.confirmed, store.runs());
         let is_serving = ownership.course == Course::Serve;
         // The writes that a close has to finish may be waiting for merges.
         let may_begin = may_begin && (is_serving || backlog > 0);
@@ -324,7 +347,9 @@ impl LayerFiles {
             self.begin_merge(keys, ownership.acked(), store, backlog);
         }
         if self.merge_task.is_none()
-            && let Some((task, op)) = self.next_op(is_serving, store)
+            && let Some((task, op)) = self
+                .next_upkeep(ownership.course, store)
+                .or_else(|| Some((MergeTask::Piece, self.merge.as_mut()?.next_append()?)))
         {
             self.merge_task = Some(task);
             out.push_back(Output::Disk(Lane::Merge, op));
@@ -352,34 +377,17 @@ impl LayerFiles {
         }
     }
 
-    /// The scrub gets one turn for each step of a merge.
-    fn next_op(&mut self, is_serving: bool, store: &Store) -> Option<(MergeTask, DiskOp)> {
-        if !self.listing.dead.is_empty() {
-            let dead = std::mem::take(&mut self.listing.dead);
-            return Some((MergeTask::Removing, DiskOp::Remove(dead)));
-        }
-        if is_serving
-            && !(self.has_just_checked && self.merge.is_some())
-            && let Some(check) = self.scrub.next_check(store.runs())
-        {
-            self.has_just_checked = true;
-            return Some((MergeTask::Checking, check));
-        }
-        Some((MergeTask::Piece, self.merge.as_mut()?.next_append()?))
-    }
-
     /// Takes the end of the merge lane's operation. No write rests on that, so a shortage ends nothing.
     pub fn disk_done(&mut self, result: DiskResult, store: &mut Store, bare: &mut BareInstance) {
         match (self.merge_task.take(), result) {
-            (Some(MergeTask::Checking), Ok(DiskReply::Unfinished)) => {
-                self.scrub.check_is_unfinished();
+            // An instance that has put off its end has yet to heal.
+            (_, Err(error)) if !is_shortage(&error) && bare.put_off_end.is_none() => {
+                bare.storage_failed(Error::disk(error));
             }
-            (Some(MergeTask::Checking), Ok(reply)) => {
-                let faults = if let DiskReply::Unsound(faults) = reply { faults } else { vec![] };
-                if self.scrub.check_done(&Vec::from_iter(faults.iter().map(|it| it.0)), bare) {
-                    store.forget_damage();
-                }
+            (Some(MergeTask::Upkeep(task)), Ok(reply)) => {
+                self.upkeep_done(task, reply, store, bare)
             }
+            (Some(MergeTask::Upkeep(task)), Err(_)) => self.upkeep_failed(task, bare),
             (Some(MergeTask::Piece), Ok(DiskReply::Damaged)) => {
                 bare.ask_who_owns();
                 self.rest(store);
@@ -389,12 +397,8 @@ impl LayerFiles {
                 self.pace.note_merged(bytes);
                 self.room.note_written(bytes);
             }
-            (Some(MergeTask::Piece), Err(error)) if is_shortage(&error) => self.rest(store),
-            (Some(MergeTask::Removing), Ok(_)) => self.note_removal(),
-            // The next scrub, or the next launch, does it.
-            (_, Err(error)) if is_shortage(&error) => {}
-            (_, Err(error)) => bare.storage_failed(Error::disk(error)),
-            (None, Ok(_)) => {}
+            (Some(MergeTask::Piece), Err(_)) => self.rest(store),
+            (None, _) => {}
         }
     }
 

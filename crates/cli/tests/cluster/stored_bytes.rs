@@ -1,0 +1,75 @@
+//! The disk lacks bytes that the host's cache still shows, as after a failed sync whose error nobody kept.
+
+use crate::support::{Dev, SmallDisk};
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use tallyguard_layout::Listed;
+use tallyguard_protocol::ids::Hash;
+use tallyguard_sdk::enclave::Dir;
+use tallyguard_sdk::{Directory, DiskOp, DiskReply, FileName, SegmentDepth, SegmentFault};
+
+/// Damages `file` in the image of the disk that is mounted `at`, which its cache does not see.
+fn damage_beneath_the_cache(at: &Path, file: &Path) {
+    let (image, cached) = (at.with_extension("image"), fs::read(file).unwrap());
+    let place = fs::read(&image).unwrap().chunks(512).position(|it| it[..128] == cached[..128]);
+    let image = File::options().write(true).open(image).unwrap();
+    image.write_all_at(&[0; 16], place.unwrap() as u64 * 512 + 110).unwrap();
+    assert!(fs::read(file).unwrap() == cached);
+}
+
+fn only_log(dir: &Path) -> PathBuf {
+    let mut paths = dir.read_dir().unwrap().map(|it| it.unwrap().path());
+    paths.find(|it| it.extension().is_some_and(|it| it == "log")).unwrap()
+}
+
+#[test]
+fn a_boot_a_write_after_a_touch_and_a_close_each_leave_a_disk_that_boots_after_a_power_cut() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    for finder in ["boot", "write", "close"] {
+        let at = mesh.scratch(finder);
+        let Some(disk) = SmallDisk::with_a_cache(&at) else { return };
+        let dir = disk.path.join("v");
+        let mut kv = mesh.kv(finder, &dir).booted();
+        // A launch takes over a short log, and would then need none of its bytes.
+        kv.put("first", &"x".repeat(500_000));
+        if finder == "boot" {
+            assert_eq!(kv.finish(), Some(0));
+        }
+        let log = only_log(&dir);
+        damage_beneath_the_cache(&at, &log);
+        match finder {
+            "boot" => kv = mesh.kv(finder, &dir).booted(),
+            "write" => fs::hard_link(log, disk.path.join("backup")).unwrap(),
+            _ => assert_eq!(kv.finish(), Some(0)),
+        }
+        if finder != "close" {
+            kv.put("second", "acked");
+        }
+        drop(kv);
+        let rebooted = SmallDisk::after_a_power_cut(&at, &mesh.scratch(&format!("{finder}-after")));
+        let found = mesh.kv(finder, &rebooted.path.join("v")).booted().get("first");
+        assert_eq!(found.map(|it| it.len()), Some(500_000), "{finder}");
+    }
+}
+
+#[test]
+fn a_segment_is_hashed_as_the_disk_has_it() {
+    let scratch = tempfile::tempdir().unwrap();
+    let at = scratch.path().join("disk");
+    let Some(disk) = SmallDisk::with_a_cache(&at) else { return };
+    let name = "0000000000000001-00000000.segment";
+    let (file, bytes) = (FileName::parse(name).unwrap(), "sealed".repeat(10_000));
+    fs::write(disk.path.join(name), &bytes).unwrap();
+    let listed =
+        Listed { file, length: bytes.len() as u64, hash: Hash::of_image(bytes.as_bytes()) };
+    let check = |depth| {
+        let op = DiskOp::CheckSegments { segments: vec![listed], depth };
+        Directory::new(Dir::at(&disk.path).unwrap()).perform(op).unwrap()
+    };
+    assert_eq!(check(SegmentDepth::Hash), DiskReply::Done);
+    damage_beneath_the_cache(&at, &disk.path.join(name));
+    for depth in [SegmentDepth::Hash, SegmentDepth::Rehash] {
+        assert_eq!(check(depth), DiskReply::Unsound(vec![(file, SegmentFault::Damaged)]));
+    }
+}
