@@ -1,8 +1,10 @@
 //! `run` in a container, with its own users, processes, mounts and network.
 
 use crate::support::{
-    BINARY, Mesh, Process, Program, Signal, descendants, eventually, freeze, is_alive, run, signal,
+    BINARY, Mesh, Process, Program, Signal, copy_files, descendants, eventually, freeze, is_alive,
+    run, signal,
 };
+use serde_json::json;
 use std::fs;
 use std::process::Command;
 use tallyguard_platform::tied_command;
@@ -43,6 +45,19 @@ fn a_program_in_a_container_keeps_its_volume_through_the_platforms_socket() {
     kv.put("key", "inside");
     assert_eq!(kv.finish(), Some(0));
     assert_eq!(mesh.kv("a", &mesh.scratch("disk")).booted().get("key").unwrap(), "inside");
+}
+
+#[test]
+fn it_acks_nothing_more_once_the_machine_has_replaced_what_is_bound_there() {
+    let Some((_dev, mesh)) = mesh_with_sockets() else { return };
+    let (disk, copy) = (mesh.scratch("disk"), mesh.scratch("copy"));
+    let launch = || Program::of(kv_in_a_container(&mesh, &["--platform-dir=sockets"])).booted();
+    let mut kv = launch();
+    kv.put("key", "acked");
+    copy_files(&disk, &copy);
+    fs::rename(&disk, mesh.scratch("old")).and_then(|()| fs::rename(copy, disk)).unwrap();
+    assert_eq!(kv.call(json!({"op": "put", "key": "key", "value": "lost"}))["error"], "io");
+    assert_eq!(launch().get("key").unwrap(), "acked");
 }
 
 #[test]

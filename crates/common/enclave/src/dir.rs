@@ -1,5 +1,6 @@
 //! An enclave's one directory. The host owns it, and may fill it with traps.
 
+use crate::mount_source::MountSource;
 use rustix::fs::{AtFlags, CWD, FlockOperation, Mode, OFlags, StatxFlags};
 use rustix::io::Errno;
 use std::fs::File;
@@ -23,6 +24,8 @@ struct Opened {
     path: PathBuf,
     /// Whether this process could follow that path. An enclave may lack the right to.
     reachable: bool,
+    /// Of a directory that is bound into its host's container.
+    source: Option<MountSource>,
 }
 
 /// Tells a file from any other that is later given its name.
@@ -122,6 +125,14 @@ impl Dir {
         Self::new(rustix::fs::openat(handed, ".", DIRECTORY, Mode::empty())?)
     }
 
+    /// If its path is not this process's to follow, watches it through the `mountinfo` that `table` gives.
+    pub(crate) fn watch_mount(mut self, table: impl FnOnce() -> Option<File>) -> io::Result<Self> {
+        if let Some(opened) = Arc::get_mut(&mut self.0).filter(|it| !it.reachable) {
+            opened.source = table().map_or(Ok(None), |it| MountSource::of(&opened.fd, it))?;
+        }
+        Ok(self)
+    }
+
     /// Refuses `O_PATH`, with which a host can name a directory that it has no right to open.
     pub fn check_handed(handed: BorrowedFd) -> io::Result<()> {
         if rustix::fs::fcntl_getfl(handed)?.contains(OFlags::PATH) {
@@ -134,7 +145,7 @@ impl Dir {
     fn new(fd: OwnedFd) -> io::Result<Self> {
         let (id, path) = (FileId::of(&fd)?, path_of(&fd)?);
         let reachable = look_up(CWD, &path).is_ok_and(|(found, _)| found == id);
-        Ok(Self(Arc::new(Opened { fd, id, path, reachable })))
+        Ok(Self(Arc::new(Opened { fd, id, path, reachable, source: None })))
     }
 
     /// Where the directory was when it was opened. It is for messages.
@@ -185,15 +196,17 @@ impl Dir {
     /// Fails with `NotFound` if the directory has been deleted, moved or replaced since it was
     /// opened. Writes and syncs still succeed then, but the next launch will not find them.
     ///
-    /// It takes one system call, and a second if this process may not follow the directory's path.
+    /// It takes one system call, and a second if this process may not follow the directory's path. In a
+    /// container it also reads the table of mounts.
     pub fn check_in_place(&self) -> io::Result<()> {
-        let Opened { fd, id, path, reachable } = &*self.0;
+        let Opened { fd, id, path, reachable, source } = &*self.0;
         let in_place = match look_up(CWD, path) {
             Ok((found, _)) if *reachable => found == *id,
             Err(Errno::NOENT) if *reachable => false,
             // One that was deleted before it was opened has had its present path all along.
             _ => path_of(fd)? == *path && rustix::fs::fstat(fd)?.st_nlink > 0,
         };
+        let in_place = in_place && !source.as_ref().map_or(Ok(false), MountSource::has_moved)?;
         let why = || format!("the directory {path:?} has been deleted, moved or replaced");
         if in_place { Ok(()) } else { Err(io::Error::new(ErrorKind::NotFound, why())) }
     }

@@ -12,6 +12,7 @@
 pub mod channel;
 mod dir;
 pub mod enclosure;
+mod mount_source;
 mod process;
 pub mod stand_in;
 

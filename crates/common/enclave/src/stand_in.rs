@@ -31,6 +31,10 @@ pub struct Handover {
     pub settings: Vec<u8>,
 }
 
+/// Follows the [`Handover`] if the host has other mounts than the platform. Comes with the host's `mountinfo`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct HostsMounts;
+
 /// How far an enclave has come since its handover. It sends one byte at each stage, so the number of
 /// unread bytes is the stage.
 #[derive(Debug, Clone, Copy)]
@@ -83,8 +87,11 @@ fn receive_handover() -> io::Result<Enclave> {
     let (Handover { credentials, settings }, [dir, stdin]) = channel::receive(platform)?;
     let kept = platform.try_clone_to_owned().inspect(report_stage);
     *STAGE_SOCKET.lock().unwrap_or_else(PoisonError::into_inner) = kept.ok();
+    // A platform that has no table to send shuts the socket.
+    let table = || channel::receive(platform).ok().map(|(HostsMounts, [table])| table.into());
+    let dir = Dir::from_fd(dir).and_then(|dir| dir.watch_mount(table));
     rustix::stdio::dup2_stdin(stdin)?;
-    Ok(Enclave { credentials, settings, dir: Dir::from_fd(dir)? })
+    Ok(Enclave { credentials, settings, dir: dir? })
 }
 
 /// Closes this process's memory to debuggers, `/proc` and core dumps. Root can still read it.

@@ -13,13 +13,13 @@ use crate::shim_job::ShimJob;
 use crate::{sandbox, sys};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::fs::File;
-use std::io;
+use std::io::{self, BufRead, BufReader};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
-use tallyguard_enclave::stand_in::{Handover, Shielded, shield_memory};
+use tallyguard_enclave::stand_in::{Handover, HostsMounts, Shielded, shield_memory};
 use tallyguard_enclave::{Dir, channel};
 use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::ids::PublicKey;
@@ -234,9 +234,21 @@ impl Approved {
             stderr.as_fd(),
         ];
         shim.start(&self.job, files, &self.further)?;
+        let mounts = other_mounts(&host);
         drop((host, its_end, stdout, stderr));
         let (Shielded, []) = channel::receive(&enclave)?;
         shim.announce_handover()?;
-        channel::send(&enclave, &self.handover, &[dir.as_fd(), stdin.as_fd()])
+        channel::send(&enclave, &self.handover, &[dir.as_fd(), stdin.as_fd()])?;
+        // An enclave that does not need it may have hung up by now.
+        mounts.inspect(|table| _ = channel::send(&enclave, &HostsMounts, &[table.as_fd()]));
+        Ok(())
     }
+}
+
+/// The host's `mountinfo`, if it is in another mount namespace. No two namespaces have a mount with one id.
+fn other_mounts(host: &UnixStream) -> Option<File> {
+    let first_line = |table: &File| BufReader::new(table).split(b'\n').next()?.ok();
+    let pid = sys::peer(host).ok()?.pid?.as_raw_pid();
+    let hosts = File::open(format!("/proc/{pid}/mountinfo")).ok()?;
+    (first_line(&hosts) != first_line(&File::open("/proc/self/mountinfo").ok()?)).then_some(hosts)
 }
