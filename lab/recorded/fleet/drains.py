@@ -1,6 +1,7 @@
 """Drains of hosts, as docs/operate/copies.md gives them."""
 
 import asyncio
+import re
 import signal
 from asyncio import sleep
 
@@ -50,6 +51,16 @@ async def deploy(volume: Volume) -> None:
     )
 
 
+async def homes_without_copies() -> str:
+    """A count of copies would take a spare that stands in for a home."""
+    lacking = []
+    for volume in copied_volumes():
+        said = (await tg("volume", "copies", volume.name, "--timeout", 5, check=None))[1]
+        holders = re.findall(r"^(\S+) +yes", said, re.M)
+        lacking += [f"{volume.name} on {it.name}" for it in volume.homes if it.name not in holders]
+    return ", ".join(lacking)
+
+
 async def end_drain(old: Machine, may_return: bool = True) -> None:
     async def complaint() -> str | None:
         code, said = await tg("stores", "outdated", "--timeout", 5, check=None)
@@ -57,6 +68,13 @@ async def end_drain(old: Machine, may_return: bool = True) -> None:
 
     measure("copies", "seconds to move", "all", await wait_for(complaint, 120), 120)
     measure("copies", "seconds to three copies", "all", await wait_for(short_of_copies, 120), 120)
+    measure(
+        "homes",
+        "seconds to a copy on each home",
+        "all",
+        await wait_for(homes_without_copies, 60),
+        60,
+    )
     for volume in copied_volumes():  # None of these may boot.
         for manifest in volume.manifests[-3:-1]:
             host = rng.choice([it for it in [old, *hosts] if it.on and it.name in manifest.hosts])

@@ -3,7 +3,7 @@
 import itertools
 import re
 
-from fleet.judge_losses import judge_losses, losses_of, lost_writes, rolled_back_at
+from fleet.judge_losses import judge_losses, losses_of, may_have_lost, rolled_back_at
 from fleet.judge_orders import is_outdated, judge_orders, shut_out_at
 from fleet.rules import ANSWERED, KIND, NEVER, OUTCOME, SENT, Event, Record, Verdicts, owners_of
 
@@ -123,11 +123,7 @@ def judge_service(record: Record, volume: str, verdicts: Verdicts) -> None:
         return any(it["from"] <= end and it.get("to", NEVER) >= start for it in spans(what))
 
     lost = min(
-        (
-            it["from"]
-            for it in losses_of(record, volume)
-            if volume in it.get("silent", [volume]) or lost_writes(record, volume, it)
-        ),
+        (it["from"] for it in losses_of(record, volume) if may_have_lost(record, volume, it)),
         default=NEVER,
     )
     for old, new in itertools.pairwise(owners):
@@ -141,6 +137,14 @@ def judge_service(record: Record, volume: str, verdicts: Verdicts) -> None:
                 and it["started"] < at
                 and (it["ended"] or NEVER) > old["booted"]
                 and it["epoch"] is None
+                for it in record["launches"]
+            )
+            # A standby with a later group fences the owner, and any standby may then win the claim.
+            outranked = any(
+                it["volume"] == volume
+                and it["group"] > old["group"]
+                and it["started"] < at
+                and (it["ended"] or NEVER) > old["booted"]
                 for it in record["launches"]
             )
             unseen = any(
@@ -168,7 +172,7 @@ def judge_service(record: Record, volume: str, verdicts: Verdicts) -> None:
                 rule,
                 ended
                 or rival
-                or new["group"] > old["group"]
+                or outranked
                 or unseen
                 or (old["killed"] or NEVER) <= at
                 or harmed(old, at - 12, at)

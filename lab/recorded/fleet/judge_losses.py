@@ -32,6 +32,19 @@ def lost_writes(record: Record, volume: str, loss: Event) -> list[Call]:
     ]
 
 
+def may_have_lost(record: Record, volume: str, loss: Event) -> bool:
+    """A claim counts too, and so do the empty writes of a large volume's merges."""
+    start, end = loss["from"], loss.get("to", NEVER)
+    owners = owners_of(record, volume)
+    claimed = any(start - 1 < it["booted"] < end for it in owners)
+    wrote = any(
+        call[KIND] == "w" and call[SENT] < end and (call[ANSWERED] or it["ended"] or NEVER) > start
+        for it in owners
+        for call in it["calls"]
+    )
+    return claimed or wrote or record["volumes"][volume]["large"]
+
+
 def rolled_back_at(record: Record, volume: str) -> float:
     """From then on the volume must not serve at all, so what it says is not judged."""
     return min(
@@ -62,21 +75,6 @@ def judge_losses(record: Record, volume: str, verdicts: Verdicts) -> None:
                     f"{volume}: launch {launch['id']} on {launch['host']} served, though "
                     f"{len(lost)} writes were lost at {loss['to']:.2f}",
                 )
-        elif "silent" in loss and not record["volumes"][volume].get("large"):  # Merges write too.
-            start, end = loss["from"], loss["to"]
-            claimed = any(
-                it["epoch"] is not None and start - 1 < it["booted"] < end for it in launches
-            )
-            wrote = any(
-                call[KIND] == "w"
-                and call[SENT] < end
-                and (call[ANSWERED] or it["ended"] or NEVER) > start
-                for it in launches
-                for call in it["calls"]
-            )
-            if not claimed and not wrote:
-                verdicts.check(
-                    "unlost",
-                    volume not in loss["silent"],
-                    f"{volume} lost nothing at {end:.2f}, and never served again",
-                )
+        elif "silent" in loss and not may_have_lost(record, volume, loss):
+            why = f"{volume} lost nothing at {loss['to']:.2f}, and never served again"
+            verdicts.check("unlost", volume not in loss["silent"], why)

@@ -40,6 +40,7 @@ RULES = {
     "delete": "P202 P218: a full volume takes deletions",
     "serves": "P199 P204 P107: after the faults every volume writes again within 120 s",
     "copies": "P199 P201: and has three copies again",
+    "homes": "P199 P207: after a drain, each home of a volume has a copy",
     "spare": "P206: a spare copies a silent home's volumes, and later deletes them",
     "space": "P202 P220: files stay within their room",
     "takeover-space": "P202: and so they do just after a takeover or a recovery",
