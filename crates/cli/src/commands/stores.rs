@@ -7,18 +7,16 @@ use std::time::Duration;
 use tallyguard_daemon::logging::say;
 use tallyguard_ops::files::config::{ByteSize, Name};
 use tallyguard_ops::records::register::Register;
-use tallyguard_ops::stores::counting::{self, CopyCount};
+use tallyguard_ops::stores::counting::CopyCount;
 use tallyguard_ops::stores::hosts::StoreHosts;
-use tallyguard_ops::stores::outdated;
 use tallyguard_ops::stores::plan::StorePlan;
 use tallyguard_ops::stores::planner::{self, Replanning};
 use tallyguard_ops::stores::signing::{GroupLoads, capacity_of};
+use tallyguard_ops::stores::survey::Survey;
+use tallyguard_ops::stores::{outdated, stopping};
 use tallyguard_ops::waiting::retry;
-use tallyguard_ops::{MeshDir, invalid, unavailable};
+use tallyguard_ops::{MeshDir, invalid};
 use tallyguard_protocol::group::StoreGroup;
-
-/// A write needs receipts from this many zones.
-const ZONES_FOR_A_WRITE: usize = 2;
 
 /// Plan which hosts keep volumes' copies, and check whether a host may be stopped.
 #[derive(clap::Args)]
@@ -122,10 +120,13 @@ fn plan(mesh: &MeshDir, timeout: Duration, output: OutputMode) -> Result<()> {
 }
 
 fn list_outdated(mesh: &MeshDir, timeout: Duration, output: OutputMode) -> Result<()> {
-    let (plan, volumes) =
-        (StorePlan::read(&mesh.path)?, Register::read(&mesh.path)?.with_copies()?);
-    let outdated = outdated::among(mesh, &plan, volumes, timeout)?;
-    let names = Vec::from_iter(outdated.into_iter().map(|volume| volume.name));
+    let plan = &StorePlan::read(&mesh.path)?;
+    let outdated = outdated::of_groups(Survey { mesh, plan, timeout }, |_| true)?;
+    outdated
+        .iter()
+        .filter_map(CopyCount::problem)
+        .for_each(|why| say(format_args!("warning: {why}")));
+    let names = Vec::from_iter(outdated.into_iter().map(|count| count.volume.name));
     Ok(output.print(&json!({"volumes": names}), names.join("\n"))?)
 }
 
@@ -136,17 +137,8 @@ fn safe_to_stop(
     output: OutputMode,
 ) -> Result<()> {
     let machines = names.iter().map(|name| mesh.machine(name)).collect::<Result<Vec<_>>>()?;
-    let mut counts = counting::count(mesh, counting::kept_by(mesh, &machines)?, timeout)?;
-    counts.retain(CopyCount::is_live);
-    let mut at_risk = counts.iter().filter(|it| it.zones_without(&machines) < ZONES_FOR_A_WRITE);
-    if let Some(first) = at_risk.next() {
-        return Err(unavailable!(
-            "it is not safe: {} volumes, such as {:?}, would have copies in fewer than two zones; \
-             see `tallyguard volume copies --fewer-than 3`",
-            1 + at_risk.count(),
-            first.volume.name
-        ));
-    }
+    let plan = &StorePlan::read(&mesh.path)?;
+    let counts = stopping::check_is_safe(Survey { mesh, plan, timeout }, &machines)?;
     let serves = |count: &&CopyCount| count.owner().is_some_and(|it| machines.contains(&it));
     let serving = Vec::from_iter(counts.iter().filter(serves).map(|count| &count.volume.name));
     let mut text = format!("it is safe: {} volumes have copies in two other zones", counts.len());

@@ -16,6 +16,7 @@ use crate::{MeshDir, invalid, margin_advice};
 use anyhow::Result;
 use std::path::PathBuf;
 use tallyguard_protocol::cell::{Seat, VOTER_COUNTS, check_seats};
+use tallyguard_protocol::group::StoreGroup;
 use tallyguard_protocol::manifest::{Role, SignedManifest};
 use tallyguard_protocol::zone_margin::{LiveSeat, ZoneLayout};
 
@@ -79,8 +80,17 @@ fn check_stores(mesh: &MeshDir, NodeFiles { machine, image, .. }: &NodeFiles) ->
             return Err(invalid!("{path:?} does not let {tallyguard:?} run as a store"));
         }
     }
+    let lacks_a_host =
+        |it: &&StoreGroup| it.machines().any(|(_, key)| hosts.with_key(key).is_none());
+    let warnings = String::from_iter(plan.current().filter(lacks_a_host).map(|group| {
+        format!(
+            "\n  warning: the config does not list every host of group {}; list it, or run \
+             `tallyguard stores plan` if it is gone",
+            group.number
+        )
+    }));
     Ok(format!(
-        "{} hosts have stores; the plan has {} groups",
+        "{} hosts have stores; the plan has {} groups{warnings}",
         hosts.0.len(),
         plan.current().count()
     ))

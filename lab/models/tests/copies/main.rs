@@ -6,5 +6,6 @@
 mod deletion;
 mod durability;
 mod groups;
+mod held_advance;
 mod lost_writes;
 mod takeover;

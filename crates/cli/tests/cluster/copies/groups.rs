@@ -7,26 +7,26 @@ use serde_json::{Value, json};
 use std::process::Command;
 
 /// Signs the ledger for its latest group, and keeps that manifest under `name`.
-fn sign_as(mesh: &Mesh, name: &str, flags: &str) {
+pub fn sign_as(mesh: &Mesh, name: &str, flags: &str) {
     sign(mesh, format!("--volume ledger --copies 3 {flags}").trim()).ok();
     std::fs::copy(mesh.scratch("manifests/ledger.manifest"), mesh.scratch(name)).unwrap();
 }
 
-fn launch(mesh: &Mesh, manifest: &str, host: &str) -> Command {
+pub fn launch(mesh: &Mesh, manifest: &str, host: &str) -> Command {
     mesh.command(&["run", "kv", "--timeout", "60", "--manifest", manifest, "--machine", host])
 }
 
-fn homes(mesh: &Mesh) -> [String; 3] {
+pub fn homes(mesh: &Mesh) -> [String; 3] {
     serde_json::from_value(json_of(mesh, "volume homes ledger")["homes"].take()).unwrap()
 }
 
-fn drain(mesh: &Mesh, host: &str) -> Value {
+pub fn drain(mesh: &Mesh, host: &str) -> Value {
     let line = format!("machine = \"{host}\"");
     edit_config(mesh, |text| text.replace(&line, &format!("{line}\ndraining = true")));
     json_of(mesh, "stores plan")
 }
 
-fn outdated(mesh: &Mesh) -> Value {
+pub fn outdated(mesh: &Mesh) -> Value {
     json_of(mesh, "stores outdated")["volumes"].take()
 }
 

@@ -5,6 +5,7 @@ mod cells;
 mod clients;
 mod crowds;
 mod groups;
+mod healing;
 mod losses;
 mod manual;
 pub mod mending;
@@ -12,6 +13,7 @@ mod revoked;
 pub mod signing;
 mod space;
 mod spills;
+mod surveys;
 mod takeovers;
 
 use crate::support::{Local, Mesh, Program, eventually, run};

@@ -57,12 +57,12 @@ impl Mesh {
         self.scratch.path().join(name)
     }
 
-    /// Copies the mesh directory to the scratch path `name`. It leaves out the nodes' files, which
-    /// come and go while they run.
+    /// Copies the mesh directory to the scratch path `name`. It leaves out the nodes' and stores' files,
+    /// which come and go while they run.
     #[track_caller]
     pub fn copy_to(&self, name: &str) {
         let entries = std::fs::read_dir(&self.dir).unwrap().map(|entry| entry.unwrap().path());
-        let entries = entries.filter(|path| !path.ends_with("nodes"));
+        let entries = entries.filter(|path| !path.ends_with("nodes") && !path.ends_with("hosts"));
         std::fs::create_dir_all(self.scratch(name)).unwrap();
         run(Command::new("cp").arg("-r").args(entries).arg(self.scratch(name))).ok();
     }

@@ -211,10 +211,19 @@ impl Config {
     }
 
     /// The text of the config at `path`, comments and all, with `cells` added.
-    pub(crate) fn text_with(path: &Path, cells: &[CellConfig]) -> Result<String> {
-        let own = toml_text::read(path).map_err(|why| unreadable(path, why))?;
-        let text = format!("{own}\n{}", toml::to_string(&HashMap::from([("cell", cells)]))?);
-        Self::parse(&text).map_err(|problem| invalid!("{path:?} with the new cells: {problem}"))?;
+    pub(crate) fn text_with(
+        path: &Path,
+        cells: &[CellConfig],
+        hosts: &[HostConfig],
+    ) -> Result<String> {
+        let mut text = toml_text::read(path).map_err(|why| unreadable(path, why))?;
+        for cell in cells {
+            text += &format!("\n{}", toml::to_string(&HashMap::from([("cell", [cell])]))?);
+        }
+        for host in hosts {
+            text += &format!("\n{}", toml::to_string(&HashMap::from([("host", [host])]))?);
+        }
+        Self::parse(&text).map_err(|problem| invalid!("{path:?} with what is new: {problem}"))?;
         Ok(text)
     }
 

@@ -5,19 +5,21 @@ use super::{Hints, Release, check_size};
 use crate::asking::copies_level::check_serves_copies;
 use crate::asking::leader::Leader;
 use crate::files::keys::check_may_sign;
+use crate::records::floor_records;
 use crate::records::register::{Home, Register, RegisteredCopies, SignedCopies};
-use crate::stores::counting;
+use crate::stores::counting::{CopyLack, CountedStore, NamedGroup};
 use crate::stores::plan::StorePlan;
 use crate::stores::signing::{CopiesWanted, GroupChooser, store_floors};
-use crate::{MeshDir, invalid};
+use crate::stores::survey::Survey;
+use crate::{MeshDir, invalid, unavailable};
 use anyhow::Result;
 use std::collections::{BTreeMap, BTreeSet, btree_map};
-use std::time::Duration;
+use tallyguard_copies::Shortfall;
+use tallyguard_daemon::logging::say;
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::group::{Copies, StoreFloors};
 use tallyguard_protocol::ids::{Digest, Hash};
 use tallyguard_protocol::manifest::{Manifest, Role, STORE_PROGRAM, SignedManifest};
-use tallyguard_protocol::record::VolumeState;
 
 pub const STORE_ARGS: [&str; 2] = ["enclave", "store"];
 
@@ -62,20 +64,23 @@ pub(super) fn check(
     let mut chooser = GroupChooser::new(mesh, hints.copies)?;
     let (mut groups, mut cells_of_new_copies) = (BTreeSet::new(), BTreeSet::new());
     let (serial, mut going_back) = (signer.delegation.unverified().serial, Vec::new());
+    let mut with_newer_key = Vec::new();
     for volume in volumes {
         let entry = register.get(volume)?;
         let before = entry.as_ref().and_then(|entry| entry.copies);
         let known = entry.as_ref().zip(before);
+        let registered = known.map(|(it, copies)| RegisteredCopies {
+            name: volume.clone(),
+            home: it.home,
+            copies,
+        });
         let Some(copies) = chooser.choose(register, volume, before)? else {
-            let known = known.filter(|_| hints.copies == CopiesWanted::One);
-            going_back.extend(known.map(|(it, copies)| RegisteredCopies {
-                name: volume.clone(),
-                home: it.home,
-                copies,
-            }));
+            going_back.extend(registered.filter(|_| hints.copies == CopiesWanted::One));
             continue;
         };
-        // Groups are ordered by their keys first, so the newer key's earlier group would outrank this one.
+        let last_serial = entry.as_ref().map(|it| it.signer_serial).filter(|it| *it < serial);
+        with_newer_key.extend(registered.zip(last_serial));
+        // No group follows one that a newer key has signed.
         if let Some((entry, _)) =
             known.filter(|it| copies.group != it.1.first_group && serial < it.0.signer_serial)
         {
@@ -92,8 +97,10 @@ pub(super) fn check(
             cells_of_new_copies.extend(kept_by.unwrap_or_else(|| birthplaces.for_name(volume)));
         }
     }
-    check_await_their_copies(mesh, going_back, hints.timeout)?;
     let plan = StorePlan::read(&mesh.path)?;
+    let survey = Survey { mesh, plan: &plan, timeout: hints.timeout };
+    check_await_their_copies(survey, going_back)?;
+    check_have_no_later_group(survey, with_newer_key)?;
     for group in groups {
         let store_floors = StoreFloors { security_version: u32::MAX, signer_serial: u32::MAX };
         let longest = Copies { group: plan.group(group)?.clone(), space: u64::MAX, store_floors };
@@ -107,16 +114,53 @@ pub(super) fn check(
 }
 
 /// A volume that was signed with copies gets a manifest with one only while its data is still on one disk.
-fn check_await_their_copies(
-    mesh: &MeshDir,
-    volumes: Vec<RegisteredCopies>,
-    timeout: Duration,
-) -> Result<()> {
-    for count in counting::count(mesh, volumes, timeout)? {
-        let has_data = matches!(count.state, VolumeState::Live(it) if it.digest != Digest::EMPTY);
-        if count.is_named || !has_data {
+fn check_await_their_copies(survey: Survey, volumes: Vec<RegisteredCopies>) -> Result<()> {
+    for count in survey.volumes(volumes)? {
+        let count = count.unless_problem()?;
+        let has_data = count.record().is_some_and(|it| it.digest != Digest::EMPTY);
+        let names_a_group =
+            count.holders().any(|it| it.status.as_ref().is_some_and(|it| it.group.is_some()));
+        if names_a_group || !has_data {
             let name = count.volume.name;
             return Err(invalid!("volume {name:?} has copies, and cannot go back to one"));
+        }
+    }
+    Ok(())
+}
+
+/// A program of release 0.7 lets a newer key take its volume to any group, even back to hosts that were drained.
+/// So a new key signs only once the heads show that this directory's plan is not behind. A thief may have
+/// used a retired key to name any group, so such a key's word stops nothing.
+fn check_have_no_later_group(survey: Survey, volumes: Vec<(RegisteredCopies, u32)>) -> Result<()> {
+    if volumes.is_empty() {
+        return Ok(());
+    }
+    let floor = floor_records::all_on_file(&survey.mesh.path)?.signer;
+    let retired = volumes.iter().filter(|it| it.1 < floor).map(|it| it.0.name.clone());
+    let retired = BTreeSet::from_iter(retired);
+    for count in survey.volumes(volumes.into_iter().map(|it| it.0).collect())? {
+        let has_data = count.record().is_some_and(|it| it.digest != Digest::EMPTY);
+        let has_nothing = |it: &CountedStore| {
+            matches!(it.lacks, Some(CopyLack::Says(Shortfall::Nothing | Shortfall::Spare)))
+        };
+        let name = &count.volume.name;
+        match count.named {
+            NamedGroup::Unplanned(id) if id.signer_serial < floor => say(format_args!(
+                "warning: a retired key has put volume {name:?} in a group {} that this mesh directory \
+                 has not planned; unless a thief did that, merge, and sign it again before any launch",
+                id.number
+            )),
+            NamedGroup::Unplanned(_) => return count.unless_problem().map(drop),
+            // The stores of a retired key are not heard.
+            NamedGroup::Unknown
+                if has_data && !retired.contains(name) && !count.stores.iter().all(has_nothing) =>
+            {
+                return Err(unavailable!(
+                    "a new key signs volume {name:?} only once stores in two zones say which group \
+                     it has; see `tallyguard volume copies`, and merge in any later plan of stores"
+                ));
+            }
+            _ => {}
         }
     }
     Ok(())

@@ -1,8 +1,9 @@
 //! Merging what two mesh directories have signed of one volume's copies.
 
 use crate::records::register::{RegisteredCopies, SignedCopies};
-use crate::stores::counting;
+use crate::stores::counting::NamedGroup;
 use crate::stores::plan::StorePlan;
+use crate::stores::survey::Survey;
 use crate::{MeshDir, invalid};
 use anyhow::Result;
 use std::collections::BTreeMap;
@@ -39,9 +40,8 @@ impl RivalGroups {
     /// Reads the heads of the volumes that [`Self::choose`] could not decide. Returns whether there were any.
     pub fn ask_the_heads(&mut self, mesh: &MeshDir, timeout: Duration) -> Result<bool> {
         let disputed = std::mem::take(&mut self.disputed);
-        for count in counting::count_by(mesh, &self.plan, disputed.concat(), timeout)? {
-            let latest = |number| self.plan.latest(number).map(|group| group.number);
-            if count.is_named && latest(count.group)? == latest(count.volume.copies.group)? {
+        for count in (Survey { mesh, plan: &self.plan, timeout }).volumes(disputed.concat())? {
+            if matches!(count.named, NamedGroup::Planned(_)) {
                 self.verdicts.insert(count.volume.name, count.volume.copies);
             }
         }
@@ -49,7 +49,7 @@ impl RivalGroups {
             None => Ok(!disputed.is_empty()),
             Some([theirs, own]) => Err(invalid!(
                 "volume {:?} was signed for group {} of stores here and for group {} in the copy, and \
-                 no store of either says that it has the volume. Launch it once with the manifest \
+                 the stores of neither say, in two zones, that they have the volume. Launch it once with the manifest \
                  that you mean to keep, and merge again",
                 own.name,
                 own.copies.group,

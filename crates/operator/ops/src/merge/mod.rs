@@ -6,6 +6,7 @@
 
 mod copies;
 mod floors;
+mod hosts;
 
 use crate::asking::gaps;
 use crate::cell::Cell;
@@ -82,8 +83,9 @@ pub fn plan(mesh: &MeshDir, copy: &Path, is_trusted: bool, timeout: Duration) ->
     merge.floors_of_former_cells(mesh, copy, &copied)?;
     merge.redirects(mesh, copy)?;
     merge.gone_files(mesh, copy)?;
-    merge.config(mesh, copy)?;
     let stores = merge.plan_of_stores(mesh, copy)?;
+    merge.config(mesh, copy, &stores)?;
+    merge.store_manifest(mesh, copy)?;
     merge.register(mesh, copy, RivalGroups::new(stores), timeout)?;
     Ok(merge)
 }
@@ -430,10 +432,10 @@ impl Merge {
         Ok(())
     }
 
-    /// Nothing shows which of two lists of seats is the newer, so only whole cells are added.
-    fn config(&mut self, mesh: &MeshDir, copy: &Path) -> Result<()> {
-        let mut added = Vec::new();
-        for cell in Config::load(&copy.join(CONFIG))?.cells {
+    /// Nothing shows which of two lists of seats is the newer, so only whole cells and hosts are added.
+    fn config(&mut self, mesh: &MeshDir, copy: &Path, plan: &StorePlan) -> Result<()> {
+        let (mut added, theirs) = (Vec::new(), Config::load(&copy.join(CONFIG))?);
+        for cell in theirs.cells {
             match mesh.config.cells.iter().find(|own| own.name == cell.name) {
                 _ if self.given_up.contains(&cell.name) => {}
                 Some(own) if *own == cell => {}
@@ -444,12 +446,18 @@ impl Merge {
                 None => added.push(cell),
             }
         }
-        if added.is_empty() {
+        let hosts = self.hosts(mesh, (copy, &theirs.hosts), plan);
+        let names = [
+            ("cells", Vec::from_iter(added.iter().map(|cell| &*cell.name))),
+            ("hosts", Vec::from_iter(hosts.iter().map(|host| &*host.machine))),
+        ];
+        let names = names.iter().filter(|it| !it.1.is_empty());
+        let names = Vec::from_iter(names.map(|(kind, names)| format!("the {kind} {names:?}")));
+        if names.is_empty() {
             return Ok(());
         }
-        let (path, names) = (mesh.path.join(CONFIG), added.iter().map(|cell| &*cell.name));
-        let what = format!("the cells {:?} in {CONFIG}", Vec::from_iter(names));
-        let text = self.is_trusted.then(|| Config::text_with(&path, &added)).transpose()?;
+        let (path, what) = (mesh.path.join(CONFIG), format!("{} in {CONFIG}", names.join(" and ")));
+        let text = self.is_trusted.then(|| Config::text_with(&path, &added, &hosts)).transpose()?;
         self.take_if_trusted(what, move || {
             replace_file(&path, text.unwrap_or_default().as_bytes(), false)
         });

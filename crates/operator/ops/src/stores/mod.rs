@@ -6,8 +6,13 @@
 pub mod briefing;
 pub mod counting;
 pub mod hosts;
+mod line;
 pub mod outdated;
 pub mod plan;
 pub mod planner;
+mod receipts;
 pub mod signing;
+pub mod stopping;
+pub mod survey;
 pub mod visit;
+mod zones;

@@ -3,36 +3,31 @@
 //! A host can launch any manifest that was ever signed, and only a head that names a later group shuts one
 //! out. So a volume has left a group when its head says so, whatever has been signed since.
 
-use super::counting::{self, CopyCount};
-use super::plan::StorePlan;
-use crate::MeshDir;
-use crate::records::register::RegisteredCopies;
+use super::counting::{CopyCount, CountedHead, NamedGroup};
+use super::survey::{Survey, SurveyDepth};
 use anyhow::Result;
-use std::time::Duration;
-use tallyguard_protocol::record::VolumeState;
+use tallyguard_protocol::group::StoreGroup;
 
-/// Those of `volumes` that must still be signed or launched for their latest group, in the order of their names.
-/// It asks the mesh only about those that have been signed both for that group and for an earlier one.
-pub fn among(
-    mesh: &MeshDir,
-    plan: &StorePlan,
-    volumes: Vec<RegisteredCopies>,
-    timeout: Duration,
-) -> Result<Vec<RegisteredCopies>> {
-    let (mut outdated, mut signed_anew) = (Vec::new(), Vec::new());
-    for volume in volumes {
-        let latest = plan.latest(volume.copies.group)?.number;
-        if volume.copies.group != latest {
-            outdated.push(volume);
-        } else if volume.copies.first_group != latest {
-            signed_anew.push(volume);
-        }
-    }
-    let has_left = |it: &CopyCount| {
-        it.is_named && it.group == it.volume.copies.group || it.state == VolumeState::Destroyed
+/// The volumes that must still be signed or launched for one of the `wanted` current groups, in the order of
+/// their names.
+pub fn of_groups(survey: Survey, wanted: impl Fn(&StoreGroup) -> bool) -> Result<Vec<CopyCount>> {
+    let depth = |group: &StoreGroup| match survey.plan.predecessor(group) {
+        _ if !wanted(group) => SurveyDepth::Nothing,
+        None => SurveyDepth::Names,
+        Some(_) => SurveyDepth::Copies,
     };
-    let counts = counting::count_by(mesh, plan, signed_anew, timeout)?;
-    outdated.extend(counts.into_iter().filter(|it| !has_left(it)).map(|it| it.volume));
-    outdated.sort_by(|one, other| one.name.cmp(&other.name));
+    let mut outdated = Vec::new();
+    for count in survey.groups(depth)? {
+        let latest = survey.plan.latest(count.volume.copies.group)?.number;
+        let has_left = match (&count.head, count.named) {
+            (CountedHead::Destroyed | CountedHead::LostWithCell, _) => true,
+            (_, NamedGroup::Planned(id)) => id.number == latest,
+            (_, NamedGroup::Unplanned(_)) => false,
+            (_, NamedGroup::Unknown | NamedGroup::None) => {
+                count.volume.copies.first_group == latest
+            }
+        };
+        outdated.extend((!has_left).then_some(count));
+    }
     Ok(outdated)
 }

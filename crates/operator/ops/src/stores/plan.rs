@@ -6,6 +6,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::group::StoreGroup;
+use tallyguard_protocol::ids::PublicKey;
 
 pub(crate) const STORES: &str = "stores";
 
@@ -93,6 +94,17 @@ impl StorePlan {
     pub fn predecessor(&self, group: &StoreGroup) -> Option<&StoreGroup> {
         let planned = self.groups.iter().find(|it| it.group.number == group.number)?;
         self.group(planned.replaces?).ok()
+    }
+
+    /// This one of the plan's, and then each that it has replaced.
+    pub fn line<'a>(&'a self, group: &'a StoreGroup) -> impl Iterator<Item = &'a StoreGroup> {
+        std::iter::successors(Some(group), |it| self.predecessor(it))
+    }
+
+    /// Whether the machine has been in a group, and is in no current one.
+    pub fn has_dropped(&self, machine: PublicKey) -> bool {
+        let has_it = |group: &StoreGroup| group.zone_of(machine).is_some();
+        self.all().any(has_it) && !self.current().any(has_it)
     }
 
     /// Those that nothing has replaced.

@@ -8,6 +8,8 @@ use super::hosts::{StoreHost, StoreHosts};
 use super::outdated;
 use super::plan::StorePlan;
 use super::signing::GroupLoads;
+use super::survey::Survey;
+use super::zones::GroupZones;
 use crate::MeshDir;
 use crate::files::spelling;
 use crate::records::register::Register;
@@ -33,19 +35,27 @@ pub struct Replanning {
 
 /// Brings the plan up to date with the config's hosts.
 pub fn replan(mesh: &MeshDir, timeout: Duration) -> Result<Replanning> {
-    let staying = StoreHosts::staying(mesh)?.0;
-    for (at, host) in staying.iter().enumerate() {
-        let earlier = || staying[..at].iter().map(|it| it.zone.as_str());
+    let (listed, staying) = (StoreHosts::of(mesh)?, StoreHosts::staying(mesh)?);
+    for (at, host) in staying.0.iter().enumerate() {
+        let earlier = || staying.0[..at].iter().map(|it| it.zone.as_str());
         if earlier().all(|zone| zone != host.zone) {
             spelling::check_zone(&host.zone, earlier())?;
         }
     }
-    let laggards = count_laggards(mesh, &staying, timeout)?;
+    let plan = &StorePlan::read(&mesh.path)?;
+    let changing =
+        plan.current().filter(|it| !GroupZones::of(it, &listed).unsound(&staying).is_empty());
+    let mut laggards = GroupLaggards::from_iter(changing.map(|group| (group.number, 0)));
+    let survey = Survey { mesh, plan, timeout };
+    for count in outdated::of_groups(survey, |group| laggards.contains_key(&group.number))? {
+        let signed = count.volume.copies.group;
+        *laggards.entry(plan.latest(signed)?.number).or_default() += 1;
+    }
     // The register's lock, so that no volume is signed for a group while it is being replaced.
     Register::update(&mesh.path, |register| {
         let plan = StorePlan::read(&mesh.path)?;
         let loads = GroupLoads::read(register, &plan)?;
-        let outcome = revise(plan, &staying, &loads, &laggards);
+        let outcome = revise(plan, (&listed, &staying), &loads, &laggards);
         if !(outcome.added.is_empty() && outcome.replaced.is_empty()) {
             outcome.plan.all().try_for_each(StoreGroup::check)?;
             outcome.plan.save(&mesh.path)?;
@@ -57,46 +67,26 @@ pub fn replan(mesh: &MeshDir, timeout: Duration) -> Result<Replanning> {
 /// For each group that should change, how many of its volumes an earlier group could still claim.
 type GroupLaggards = BTreeMap<u32, usize>;
 
-fn count_laggards(
-    mesh: &MeshDir,
-    staying: &[StoreHost],
-    timeout: Duration,
-) -> Result<GroupLaggards> {
-    let plan = StorePlan::read(&mesh.path)?;
-    let changing =
-        plan.current().filter(|it| it.zones.iter().any(|zone| has_leaver(zone, staying)));
-    let mut laggards = GroupLaggards::from_iter(changing.map(|group| (group.number, 0)));
-    let mut volumes = Vec::new();
-    for volume in Register::read(&mesh.path)?.with_copies()? {
-        let is_changing = laggards.contains_key(&plan.latest(volume.copies.group)?.number);
-        volumes.extend(is_changing.then_some(volume));
-    }
-    for volume in outdated::among(mesh, &plan, volumes, timeout)? {
-        *laggards.entry(plan.latest(volume.copies.group)?.number).or_default() += 1;
-    }
-    Ok(laggards)
-}
-
 /// By zone.
 type FreeHosts<'a> = BTreeMap<&'a str, VecDeque<&'a StoreHost>>;
 
 fn revise(
     plan: StorePlan,
-    staying: &[StoreHost],
+    (listed, staying): (&StoreHosts, &StoreHosts),
     loads: &GroupLoads,
     laggards: &GroupLaggards,
 ) -> Replanning {
     let current = Vec::from_iter(plan.current().cloned());
     let mut free = FreeHosts::new();
-    for host in staying.iter().filter(|it| current.iter().all(|g| g.zone_of(it.key).is_none())) {
+    for host in staying.0.iter().filter(|it| current.iter().all(|g| g.zone_of(it.key).is_none())) {
         free.entry(&host.zone).or_default().push_back(host);
     }
     let mut outcome = Replanning { plan, ..Replanning::default() };
     for group in current {
-        let has_leaver = |zone: &&GroupZone| has_leaver(zone, staying);
-        let unsound = group.zones.iter().filter(has_leaver).count();
+        let zones = GroupZones::of(&group, listed);
+        let unsound = zones.unsound(staying);
         let (number, load) = (group.number, loads.of(group.number));
-        if unsound == 0 {
+        if unsound.is_empty() {
             continue;
         }
         let why = match laggards.get(&number) {
@@ -111,11 +101,8 @@ fn revise(
             outcome.stuck.push((number, why));
             continue;
         }
-        let mended = (0..COPIES).filter(|&at| has_leaver(&&group.zones[at])).find_map(|at| {
-            let mut mended = group.clone();
-            mended.zones[at] = mend_zone(&group, at, staying, &mut free, load.reserved)?;
-            Some(mended)
-        });
+        let mend = |&at: &usize| mend_zone((&group, &zones), at, staying, &mut free, load.reserved);
+        let mended = unsound.iter().find_map(mend);
         let Some(mended) = mended else {
             let needed = ByteSize(load.reserved);
             let why =
@@ -125,7 +112,7 @@ fn revise(
         };
         let successor = outcome.plan.add(mended, Some(number));
         outcome.replaced.push((number, successor));
-        if unsound > 1 {
+        if unsound.len() > 1 {
             let why = "it changes in one zone at a time; plan again once its volumes run on it";
             outcome.stuck.push((successor, why.into()));
         }
@@ -139,37 +126,37 @@ fn revise(
     outcome
 }
 
-fn has_leaver(zone: &GroupZone, staying: &[StoreHost]) -> bool {
-    zone.machines.iter().any(|&it| !stays(it, zone, staying))
-}
-
-fn stays(machine: PublicKey, zone: &GroupZone, staying: &[StoreHost]) -> bool {
-    staying.iter().any(|host| host.key == machine && host.zone == zone.name)
-}
-
-/// The zone without its leavers, and with free hosts in their places. If none stays and it has no free
-/// host, a zone that the group lacks takes its place.
+/// The group without one zone's leavers, and with free hosts in their places. If none stays and that zone has no
+/// free host, a zone where the group has no other member takes its place.
 fn mend_zone(
-    group: &StoreGroup,
+    (group, zones): (&StoreGroup, &GroupZones),
     at: usize,
-    staying: &[StoreHost],
+    staying: &StoreHosts,
     free: &mut FreeHosts,
     reserved: u64,
-) -> Option<GroupZone> {
-    let old = &group.zones[at];
-    let is_new = |name: &&str| group.zones.iter().all(|zone| zone.name != *name);
-    let others = Vec::from_iter(free.keys().copied().filter(is_new));
-    std::iter::once(old.name.as_str()).chain(others).find_map(|name| {
-        let mut machines = old.machines.clone();
-        machines.retain(|&machine| stays(machine, old, staying));
-        while machines.len() < old.machines.len()
-            && let Some(hosts) = free.get_mut(name)
+) -> Option<StoreGroup> {
+    let mut mended = group.clone();
+    for (zone, name) in mended.zones.iter_mut().zip(zones.names) {
+        name.into_iter().for_each(|name| zone.name = name.into());
+    }
+    let (own, stayers) = (mended.zones[at].name.clone(), zones.stayers(at, staying));
+    let others = free.keys().map(|it| it.to_string()).filter(|_| stayers.is_empty());
+    let places = Vec::from_iter(std::iter::once(own).chain(others));
+    let is_apart = |name: &String| {
+        let is_taken = (0..COPIES).any(|other| other != at && mended.zones[other].name == *name);
+        !is_taken && zones.may_be_in(at, name)
+    };
+    mended.zones[at] = places.into_iter().filter(is_apart).find_map(|name| {
+        let mut machines = stayers.clone();
+        while machines.len() < group.zones[at].machines.len()
+            && let Some(hosts) = free.get_mut(name.as_str())
             && let Some(fit) = hosts.iter().position(|host| host.capacity.0 >= reserved)
         {
             machines.extend(hosts.remove(fit).map(|host| host.key));
         }
-        (!machines.is_empty()).then(|| GroupZone { name: name.into(), machines })
-    })
+        (!machines.is_empty()).then_some(GroupZone { name, machines })
+    })?;
+    Some(mended)
 }
 
 /// As few groups as have a place for every host, where the zones allow that.
@@ -227,11 +214,13 @@ mod tests {
             GroupLoads::of_volumes([SignedCopies { group, first_group: 1, space }], &plan).unwrap();
         let laggards =
             plan.current().map(|it| (it.number, usize::from(it.number != group))).collect();
-        revise(plan, hosts, &loads, &laggards)
+        let hosts = StoreHosts(hosts.into());
+        revise(plan, (&hosts, &hosts), &loads, &laggards)
     }
 
     fn first_plan(hosts: &[StoreHost]) -> StorePlan {
-        revise(StorePlan::default(), hosts, &GroupLoads::default(), &GroupLaggards::new()).plan
+        let (hosts, loads) = (StoreHosts(hosts.into()), GroupLoads::default());
+        revise(StorePlan::default(), (&hosts, &hosts), &loads, &GroupLaggards::new()).plan
     }
 
     #[test]
@@ -258,6 +247,28 @@ mod tests {
             members(&replan(first_plan(&hosts(0..6)), &hosts(1..6), (1, 1)).plan),
             [[3, 1, 4, 2, 5]]
         );
+    }
+
+    #[test]
+    fn renamed_zones_change_no_group_and_never_pass_for_new_ones() {
+        let plan = first_plan(&hosts(0..3));
+        let renamed = [host(0, 10), host(1, 11), host(2, 12), host(9, 11)];
+        for (hosts, stuck) in [(&renamed[..], 0), (&renamed[1..], 1)] {
+            let outcome = replan(plan.clone(), hosts, (1, 1));
+            assert_eq!((&outcome.plan, outcome.stuck.len()), (&plan, stuck));
+        }
+        let drained = replan(plan, &[&renamed[1..], &[host(8, 10)]].concat(), (1, 1)).plan;
+        assert_eq!(members(&drained), [[8, 1, 2]]);
+    }
+
+    #[test]
+    fn a_host_that_turns_out_to_share_a_zone_leaves_before_another_joins_that_zone() {
+        let corrected = [host(0, 0), host(2, 1), host(4, 1), host(5, 2)];
+        let outcome = replan(first_plan(&hosts(0..3)), &corrected, (1, 1));
+        let group = outcome.plan.current().next().unwrap();
+        let zone = |key| &corrected.iter().find(|it| it.key == key).unwrap().zone;
+        let zones = std::collections::BTreeSet::from_iter(group.machines().map(|it| zone(it.1)));
+        assert_eq!((group.number, zones.len()), (2, 3));
     }
 
     #[test]

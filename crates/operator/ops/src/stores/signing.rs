@@ -2,6 +2,7 @@
 
 use super::hosts::StoreHosts;
 use super::plan::StorePlan;
+use super::zones::GroupZones;
 use crate::cell::Cell;
 use crate::records::floor_records;
 use crate::records::register::{Register, SignedCopies};
@@ -193,7 +194,7 @@ impl<'a> GroupChooser<'a> {
             let loads = GroupLoads::read(register, &self.plan)?;
             let room = |group: &StoreGroup| GroupRoom {
                 free: capacity_of(group, &hosts).saturating_sub(loads.of(group.number).reserved),
-                takes_volumes: group.machines().all(|(_, it)| staying.with_key(it).is_some()),
+                takes_volumes: GroupZones::of(group, &hosts).unsound(&staying).is_empty(),
             };
             self.rooms = Some(self.plan.current().map(|it| (it.number, room(it))).collect());
         }

@@ -4,14 +4,17 @@ use super::hosts::StoreHost;
 use super::signing::floors_of_stores;
 use crate::unavailable;
 use anyhow::Result;
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
-use tallyguard_copies::{CopyStatus, FromStore, StoreMessage, ToStore};
+use tallyguard_copies::{
+    CopyStatus, FromStore, HeadPosition, ReceiptReport, Shortfall, StoreMessage, ToStore,
+};
 use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::floors::FloorLevels;
-use tallyguard_protocol::ids::{MachineTag, VolumeId};
+use tallyguard_protocol::ids::{Digest, MachineTag, VolumeId};
 use tallyguard_protocol::store_link::{LinkPeer, StoreLink};
 
 pub struct StoreVisit {
@@ -20,6 +23,8 @@ pub struct StoreVisit {
     /// For each answer.
     timeout: Duration,
 }
+
+type CountAnswer = (Option<Shortfall>, Option<CopyStatus>);
 
 fn failed(why: impl Display) -> anyhow::Error {
     unavailable!("{why}")
@@ -90,6 +95,32 @@ impl StoreVisit {
         self.send(&ToStore::Survey { after });
         match self.receive()? {
             FromStore::Surveyed(page) => Ok(page),
+            _ => Err(failed("it answered another question")),
+        }
+    }
+
+    /// Whether it holds each of these heads, and what it believes of their volumes.
+    pub(super) fn count(&mut self, heads: &[(VolumeId, Digest)]) -> Result<Vec<CountAnswer>> {
+        heads.iter().for_each(|&(volume, head)| self.send(&ToStore::Count { volume, head }));
+        let mut answers = BTreeMap::new();
+        for _ in heads {
+            match self.receive()? {
+                FromStore::Counted { volume, lacks, status } => {
+                    answers.insert(volume, (lacks, status))
+                }
+                _ => return Err(failed("it answered another question")),
+            };
+        }
+        let in_order = heads.iter().map(|it| answers.get(&it.0).cloned()).collect::<Option<_>>();
+        in_order.ok_or_else(|| failed("it answered about another volume"))
+    }
+
+    /// One report for each head. A store of release 0.7 hangs up.
+    pub(super) fn receipts(&mut self, heads: Vec<HeadPosition>) -> Result<Vec<ReceiptReport>> {
+        let count = heads.len();
+        self.send(&ToStore::AskReceipts(heads));
+        match self.receive()? {
+            FromStore::Receipts(reports) if reports.len() == count => Ok(reports),
             _ => Err(failed("it answered another question")),
         }
     }

@@ -20,6 +20,10 @@ use tallyguard_protocol::ids::{Route, VolumeId};
 use tallyguard_protocol::leavers::leaver_in;
 use tallyguard_protocol::record::VolumeState;
 
+#[derive(Debug, thiserror::Error)]
+#[error("the volume was lost with a cell that has been given up")]
+pub(crate) struct LostWithCell;
+
 /// The remaining cell that has the volume, or that has sent it on to another of them. The trail
 /// has led to the cell on `gone`, of which no redirects are on file. The operator may have `vouched` for a cell.
 pub(super) fn find(
@@ -50,9 +54,7 @@ pub(super) fn find(
         Err([one, other]) => Err(conflict([one, other].map(|at| (&cells[at], claims[at].1)))),
         Ok(None) => {
             gaps::every_cell(mesh, None, timeout)?;
-            Err(invalid!(
-                "the volume was lost with a cell that has been given up: no other cell holds it"
-            ))
+            Err(invalid!("no other cell holds it").context(LostWithCell))
         }
     }
 }

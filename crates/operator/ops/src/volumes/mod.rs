@@ -153,7 +153,12 @@ impl Located {
 }
 
 /// Ends at the cell that has the volume, or that it is on its way to.
-fn follow(mesh: &MeshDir, id: VolumeId, from: Lineage, timeout: Duration) -> Result<Located> {
+pub(crate) fn follow(
+    mesh: &MeshDir,
+    id: VolumeId,
+    from: Lineage,
+    timeout: Duration,
+) -> Result<Located> {
     follow_believing(mesh, (id, from), None, timeout)
 }
 
@@ -179,7 +184,8 @@ fn follow_believing(
                         return Ok(Located { id, cell, sender, volume_state, signed: None });
                     }
                     _ => {
-                        return Err(invalid!("cell {} was retired without volume {id}", cell.name));
+                        let why = invalid!("cell {} was retired without volume {id}", cell.name);
+                        return Err(why.context(heirs::LostWithCell));
                     }
                 }
             }
@@ -384,7 +390,7 @@ pub(crate) fn inspect_each(
     in_parallel(shares(volumes), check_share).into_iter().collect()
 }
 
-fn shares<T>(volumes: &[T]) -> impl Iterator<Item = &[T]> {
+pub(crate) fn shares<T>(volumes: &[T]) -> impl Iterator<Item = &[T]> {
     const INSPECTIONS_AT_ONCE: usize = 16;
     volumes.chunks(volumes.len().div_ceil(INSPECTIONS_AT_ONCE).max(1))
 }
