@@ -81,6 +81,12 @@ enum Verb {
         request: Option<String>,
         #[command(flatten)]
         copies: CopiesArg,
+        // Gains a way back from a thief's group; nothing to measure. Off, since an old plan would take a volume
+        // back to drained hosts. Turn it on after a leak. See journal/one-survey.md.
+        /// Let a newer key sign volumes with copies without asking which group of stores each has now. If this
+        /// mesh directory has missed a drain, the manifest can bring the drained hosts back.
+        #[arg(long)]
+        any_group: bool,
         // Gains a boot that takes no longer for a large volume. Off, since one write on a damaged disk makes the
         // true one stale. Turn it on if the boot's time matters more. See journal/volume-format-4.md.
         /// Boot without first reading the whole volume. Damage is then found by reads, and by a scrub
@@ -152,6 +158,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             new,
             request,
             copies,
+            any_group,
             check_later,
             verifier,
             identities,
@@ -182,6 +189,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
                 vouched: &identities,
                 only_verifies: verifier,
                 out: Some(&out),
+                replaces_any_group: any_group,
                 checks_later: check_later,
                 copies: match copies.asks_for_three()? {
                     true => CopiesWanted::Three {

@@ -265,7 +265,7 @@ impl StoreShell {
             self.give(StoreInput::Revoked(revoked));
         }
         while let Some(reading) = self.agent.reader.next_reading() {
-            self.history.note_reading(&reading, None);
+            self.history.note_reading(&reading, self.core.lost_write(reading.volume));
             self.give(StoreInput::Head(reading));
         }
     }
@@ -341,7 +341,8 @@ impl StoreShell {
                 StoreInput::Request { message: ToStore::AskReceipts(heads), .. }
                     if end == FarEnd::Visitor =>
                 {
-                    let report = |it: HeadPosition| self.history.report(it, None);
+                    let report =
+                        |it: HeadPosition| self.history.report(it, self.core.lost_write(it.volume));
                     let reports = heads.into_iter().map(report).collect();
                     self.links.send(token, &FromStore::Receipts(reports));
                 }

@@ -48,10 +48,8 @@ pub fn run(mesh: &MeshDir, args: Args, timeout: Duration, output: OutputMode) ->
         })?;
     let kept = StoreVisit::open(&mesh.authority, host, timeout)?.volumes()?;
     let known = kept.iter().find(|status| status.volume == volume.id());
-    if known.is_some_and(|status| status.lacks.is_none() && status.bytes > 0) {
-        return Err(Failure::usage("this host's store already holds the volume").into());
-    }
-    let bytes = tallyguard_supervisor::seeding::seed(volume.id(), &args.disk, &store_dir)?;
+    let held = known.filter(|it| it.lacks.is_none()).and_then(|it| it.head);
+    let bytes = tallyguard_supervisor::seeding::seed(&volume, &args.disk, (&store_dir, held))?;
     // A store reads a volume's directory when it first hears of the volume, and at each start.
     let next = if known.is_some() { "restart the store, and then launch" } else { "launch" };
     let report =

@@ -50,6 +50,28 @@ fn a_volume_has_not_healed_from_the_loss_of_a_homes_or_a_spares_disk_until_its_n
 }
 
 #[test]
+fn a_store_that_loses_a_write_past_the_head_while_it_runs_says_so() {
+    let mesh = with_hosts(3);
+    let mut owner = kv_on(&mesh, "ledger", 0);
+    owner.put("key", "value");
+    await_healing(&mesh);
+    let id = json_of(&mesh, "volume inspect ledger")["id"].take();
+    let folder = mesh.local.hosts()[0].data_dir.join(id.as_str().unwrap());
+    let bytes = || json_of(&mesh, "volume copies ledger")["stores"][0]["bytes"].as_u64().unwrap();
+    // Only the first store gets this write, so it is never acked.
+    mesh.local.hosts()[1..].iter().for_each(|host| host.kill());
+    owner
+        .process
+        .write_line(&json!({"op": "put", "key": "key", "value": "x".repeat(9000)}).to_string());
+    eventually("the store has the write", || (bytes() > 9000).then_some(()));
+    drop(owner);
+    mesh.local.hosts()[1..].iter().for_each(|host| host.start().unwrap());
+    await_healing(&mesh);
+    std::fs::rename(folder, mesh.scratch("gone")).unwrap();
+    assert_has_not_healed(&mesh, 0);
+}
+
+#[test]
 fn a_store_that_was_only_down_for_a_volumes_first_launch_has_lost_nothing() {
     let mesh = with_hosts(3);
     mesh.local.hosts()[2].kill();

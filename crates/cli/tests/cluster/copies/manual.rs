@@ -83,12 +83,21 @@ fn no_write_fails_while_every_host_is_rebooted_and_a_disk_is_replaced() {
         let printed = operator.shell(&reboot.replace("{21..26}", rebooted));
         assert_eq!(printed.matches("it is safe").count(), count, "{printed}");
         if count == 1 {
-            operator.turn_to(PAGE, "Replace a disk").rest();
+            operator.turn_to(PAGE, "Replace a disk").next_block();
         }
         load.progress(10);
         load.stop_unharmed()[0].survives_in(Program::start(&mut busy_on(&operator, "host-23")));
     }
+    assert_says(&operator.rest(), &["0 of 2 volumes"]);
     assert_a_unit_serves_the_ledger(&mut operator);
+
+    let printed = operator.shell(&format!(
+        "for host in host-2{{2,5}}; do ssh $host systemctl stop tallyguard-store; done
+        TALLYGUARD_TIMEOUT=1; {} 2>&1
+        ssh host-21 systemctl is-active tallyguard-store",
+        reboot.trim_end()
+    ));
+    assert_eq!(printed.matches("it is not safe").count(), 1, "{printed}");
 }
 
 #[test]

@@ -121,6 +121,34 @@ fn a_volume_that_was_launched_with_copies_too_early_can_still_be_seeded() {
 }
 
 #[test]
+fn a_seed_must_fit_its_space_and_can_be_repeated_after_the_old_program_has_written() {
+    let (mesh, manifest) = (with_hosts(3), "manifests/ledger.manifest");
+    let disk = mesh.scratch("disk");
+    let mut old = mesh.kv("ledger", &disk).booted();
+    old.put("key", "first");
+    sign(&mesh, "--volume ledger --copies 3 --space 100MiB").ok();
+    let flags = ["volume", "seed", "--machine", "host-1", "--manifest", manifest, "--disk", "disk"];
+    let large = disk.join("0000000000000001.log");
+    std::fs::File::create(&large).unwrap().set_len(100 << 20).unwrap();
+    run(&mut mesh.command(&flags)).fails(2, "larger --space");
+    std::fs::remove_file(large).unwrap();
+    run(&mut mesh.command(&flags)).ok();
+
+    // A launch that reaches one store tells it of the volume, and claims nothing.
+    [0, 2].into_iter().for_each(|host| mesh.local.hosts()[host].kill());
+    eventually("the store holds the first write", || {
+        Program::start(on_host(&mesh, "kv", "ledger", 1).args(["--timeout", "1"]))
+            .refused("unavailable", 3);
+        (json_of(&mesh, "volume copies ledger")["copies"] == 1).then_some(())
+    });
+    old.put("key", "second");
+    run(&mut mesh.command(&flags)).ok();
+    drop(old);
+    mesh.local.hosts().iter().for_each(|host| host.start().unwrap());
+    assert_eq!(kv_on(&mesh, "ledger", 1).get("key").unwrap(), "second");
+}
+
+#[test]
 fn a_retired_volume_gives_its_space_back_and_its_stores_delete_it() {
     let mesh = with_hosts(3);
     edit_config(&mesh, |text| text.replace("\"1.0 PiB\"", "\"10 GiB\""));

@@ -2,7 +2,7 @@
 
 use super::groups::{drain, homes, launch, outdated, sign_as};
 use super::signing::{edit_config, json_of, sign};
-use super::{await_copies, kv_on, on_host, with_hosts};
+use super::{await_copies, kv_on, with_hosts};
 use crate::support::{BINARY, Dev, Local, Mesh, Outcome, Program, eventually, run, tallyguard};
 use serde_json::json;
 use tallyguard_dev::CellPlan;
@@ -61,7 +61,7 @@ fn one_zones_word_does_not_show_that_a_volume_has_left_its_group() {
 #[test]
 fn a_stop_is_not_safe_while_the_owner_cannot_reach_one_of_the_other_zones() {
     let mesh = with_hosts(3);
-    kv_on(&mesh, "ledger", 0).put("key", "value");
+    sign_as(&mesh, "first", "--space 1GiB");
     mesh.copy_to("astray");
     let (path, address) =
         (mesh.scratch("astray/tallyguard.toml"), &mesh.local.hosts()[2].host.store);
@@ -70,8 +70,9 @@ fn a_stop_is_not_safe_while_the_owner_cannot_reach_one_of_the_other_zones() {
     let text =
         text.replace(&format!("\"{address}\""), &format!("\"{}\"", closed.local_addr().unwrap()));
     std::fs::write(path, text).unwrap();
-    let mut owner =
-        Program::start(on_host(&mesh, "kv", "ledger", 0).env("TALLYGUARD_MESH", "astray")).booted();
+    let mut astray = tallyguard();
+    astray.current_dir(mesh.scratch("")).args(["run", "kv", "--mesh=astray", "--timeout=60"]);
+    let mut owner = Program::start(astray.args(["--manifest=first", "--machine=host-0"])).booted();
     owner.put("key", "later");
     in_dir(&mesh, "mesh", "stores safe-to-stop host-2 --wait").ok();
     await_copies(&mesh, "ledger", 3);
@@ -111,8 +112,12 @@ fn a_newer_key_signs_nothing_in_a_directory_that_has_missed_a_drain() {
     mesh.local.keys().sign_file(&mesh.scratch("newer.key.delegation")).unwrap();
     let flags = "--volume ledger --signing-key newer.key";
     sign_in(&mesh, "other", flags).fails(2, "has not planned");
-    in_dir(&mesh, "other", "config merge --trust mesh").ok();
-    sign_in(&mesh, "other", flags).ok();
+    mesh.copy_to("third");
+    sign_in(&mesh, "third", flags).ok();
+    mesh.local.hosts().iter().for_each(|host| host.kill());
+    sign_in(&mesh, "other", flags).fails(3, "stores in two zones");
+    sign_in(&mesh, "other", "--volume ledger --copies 1").fails(3, "may have copies");
+    sign_in(&mesh, "other", &format!("{flags} --any-group")).ok();
 }
 
 #[test]
@@ -138,6 +143,21 @@ fn neither_an_unlaunched_volume_nor_one_of_a_lost_cell_holds_up_the_others() {
     in_dir(&mesh, "mesh", "stores safe-to-stop host-0 --wait").ok();
     drain(&mesh, "host-0");
     assert_eq!(outdated(&mesh), json!([kept, unlaunched]));
+}
+
+#[test]
+fn a_merge_does_not_give_a_retired_volume_its_room_back() {
+    let mesh = with_hosts(3);
+    sign_as(&mesh, "first", "--space 1GiB");
+    mesh.copy_to("other");
+    json_of(&mesh, "order retire --volume ledger --yes");
+    for (dir, copy) in [("mesh", "other"), ("other", "mesh")] {
+        in_dir(&mesh, dir, &format!("config merge --trust {copy}")).ok();
+        assert_eq!(
+            in_dir(&mesh, dir, "stores plan --json").ok().json()["groups"][0]["reserved"],
+            0
+        );
+    }
 }
 
 #[test]

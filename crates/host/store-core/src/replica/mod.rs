@@ -76,6 +76,8 @@ pub(crate) struct Replica {
     is_whole: bool,
     /// The counter of the last state that was whole here, and when it was.
     whole_at: Option<(u64, Duration)>,
+    /// The counter of the last write that has been in its files since the store started.
+    highest_write: u64,
     signs: OwnerSigns,
     launches: BTreeMap<LinkNumber, LinkedLaunch>,
     inflows: BTreeMap<FileName, Inflow>,
@@ -131,6 +133,7 @@ impl Replica {
             verified: None,
             is_whole: false,
             whole_at: None,
+            highest_write: 0,
             signs: OwnerSigns::Heard(around.now),
             launches: BTreeMap::new(),
             inflows: BTreeMap::new(),
@@ -277,6 +280,7 @@ impl Replica {
         self.greet_owner(around);
         self.verify_head();
         self.pump(around);
+        self.highest_write = self.highest_write.max(self.last_write());
         self.pay_owner(around, wake);
         self.is_whole = self.heads.digest().is_some_and(|head| self.files.whole(head).is_some());
         if let Some(head) = self.heads.digest().filter(|_| self.is_whole) {
@@ -428,6 +432,18 @@ impl Replica {
 
     pub fn holds(&self, head: Digest) -> bool {
         self.files.find(head).is_some_and(|it| it.files().all(|listed| self.files.holds(listed)))
+    }
+
+    fn last_write(&self) -> u64 {
+        let mut logs =
+            self.files.logs_before(Digest([u8::MAX; 32])).filter_map(|it| it.index.as_ref());
+        logs.find_map(|it| (it.last_write > 0).then_some(it.last_write)).unwrap_or(0)
+    }
+
+    /// The counter of a write that its files have had, and no longer have.
+    pub fn lost_write(&self) -> Option<u64> {
+        let is_lost = self.stage == ReplicaStage::Open && self.last_write() < self.highest_write;
+        is_lost.then_some(self.highest_write)
     }
 
     /// Why the store can vouch for no head at all.

@@ -77,6 +77,11 @@ impl StoreCore {
         self.volumes.get(&volume).is_some_and(|it| it.is_holder() && it.holds(head))
     }
 
+    /// The counter of a write that the volume's files have had since the store started, and no longer have.
+    pub fn lost_write(&self, volume: VolumeId) -> Option<u64> {
+        self.volumes.get(&volume)?.lost_write()
+    }
+
     /// What it has done since it started.
     pub fn totals(&self) -> StoreTotals {
         self.around.totals

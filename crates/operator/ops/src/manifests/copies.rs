@@ -5,20 +5,17 @@ use super::{Hints, Release, check_size};
 use crate::asking::copies_level::check_serves_copies;
 use crate::asking::leader::Leader;
 use crate::files::keys::check_may_sign;
-use crate::records::floor_records;
 use crate::records::register::{Home, Register, RegisteredCopies, SignedCopies};
-use crate::stores::counting::{CopyLack, CountedStore, NamedGroup};
+use crate::stores::counting::NamedGroup;
 use crate::stores::plan::StorePlan;
 use crate::stores::signing::{CopiesWanted, GroupChooser, store_floors};
 use crate::stores::survey::Survey;
 use crate::{MeshDir, invalid, unavailable};
 use anyhow::Result;
 use std::collections::{BTreeMap, BTreeSet, btree_map};
-use tallyguard_copies::Shortfall;
-use tallyguard_daemon::logging::say;
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::group::{Copies, StoreFloors};
-use tallyguard_protocol::ids::{Digest, Hash};
+use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::manifest::{Manifest, Role, STORE_PROGRAM, SignedManifest};
 
 pub const STORE_ARGS: [&str; 2] = ["enclave", "store"];
@@ -78,8 +75,8 @@ pub(super) fn check(
             going_back.extend(registered.filter(|_| hints.copies == CopiesWanted::One));
             continue;
         };
-        let last_serial = entry.as_ref().map(|it| it.signer_serial).filter(|it| *it < serial);
-        with_newer_key.extend(registered.zip(last_serial));
+        let is_newer = known.is_some_and(|it| it.0.signer_serial < serial);
+        with_newer_key.extend(registered.filter(|_| is_newer && !hints.replaces_any_group));
         // No group follows one that a newer key has signed.
         if let Some((entry, _)) =
             known.filter(|it| copies.group != it.1.first_group && serial < it.0.signer_serial)
@@ -117,47 +114,38 @@ pub(super) fn check(
 fn check_await_their_copies(survey: Survey, volumes: Vec<RegisteredCopies>) -> Result<()> {
     for count in survey.volumes(volumes)? {
         let count = count.unless_problem()?;
-        let has_data = count.record().is_some_and(|it| it.digest != Digest::EMPTY);
-        let names_a_group =
-            count.holders().any(|it| it.status.as_ref().is_some_and(|it| it.group.is_some()));
-        if names_a_group || !has_data {
-            let name = count.volume.name;
+        let name = &count.volume.name;
+        let statuses = || count.stores.iter().filter_map(|it| it.status.as_ref());
+        if statuses().any(|it| it.group.is_some()) || !count.has_data() {
             return Err(invalid!("volume {name:?} has copies, and cannot go back to one"));
+        }
+        if count.holders().next().is_none() && !count.is_without_holder() {
+            return Err(unavailable!(
+                "volume {name:?} may have copies, since not every store has said that it lacks them; \
+                 see `tallyguard volume copies`"
+            ));
         }
     }
     Ok(())
 }
 
 /// A program of release 0.7 lets a newer key take its volume to any group, even back to hosts that were drained.
-/// So a new key signs only once the heads show that this directory's plan is not behind. A thief may have
-/// used a retired key to name any group, so such a key's word stops nothing.
-fn check_have_no_later_group(survey: Survey, volumes: Vec<(RegisteredCopies, u32)>) -> Result<()> {
-    if volumes.is_empty() {
-        return Ok(());
-    }
-    let floor = floor_records::all_on_file(&survey.mesh.path)?.signer;
-    let retired = volumes.iter().filter(|it| it.1 < floor).map(|it| it.0.name.clone());
-    let retired = BTreeSet::from_iter(retired);
-    for count in survey.volumes(volumes.into_iter().map(|it| it.0).collect())? {
-        let has_data = count.record().is_some_and(|it| it.digest != Digest::EMPTY);
-        let has_nothing = |it: &CountedStore| {
-            matches!(it.lacks, Some(CopyLack::Says(Shortfall::Nothing | Shortfall::Spare)))
-        };
+/// So does a later one, if the old key is retired. A new key therefore signs only once the heads show that this
+/// directory's plan is not behind.
+fn check_have_no_later_group(survey: Survey, volumes: Vec<RegisteredCopies>) -> Result<()> {
+    for count in survey.volumes(volumes)? {
         let name = &count.volume.name;
-        match count.named {
-            NamedGroup::Unplanned(id) if id.signer_serial < floor => say(format_args!(
-                "warning: a retired key has put volume {name:?} in a group {} that this mesh directory \
-                 has not planned; unless a thief did that, merge, and sign it again before any launch",
-                id.number
-            )),
-            NamedGroup::Unplanned(_) => return count.unless_problem().map(drop),
-            // The stores of a retired key are not heard.
-            NamedGroup::Unknown
-                if has_data && !retired.contains(name) && !count.stores.iter().all(has_nothing) =>
-            {
+        match (count.named, count.problem()) {
+            (NamedGroup::Unplanned(_), Some(why)) => {
+                return Err(invalid!(
+                    "{why}. If a thief with a retired key chose it, give --any-group"
+                ));
+            }
+            (NamedGroup::Unknown, _) if count.has_data() && !count.is_without_holder() => {
                 return Err(unavailable!(
                     "a new key signs volume {name:?} only once stores in two zones say which group \
-                     it has; see `tallyguard volume copies`, and merge in any later plan of stores"
+                     it has; see `tallyguard volume copies`. If they cannot, merge in every mesh \
+                     directory that plans stores, and give --any-group"
                 ));
             }
             _ => {}

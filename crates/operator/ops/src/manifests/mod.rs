@@ -113,6 +113,8 @@ pub struct Hints<'a> {
     /// Where the manifests go. Earlier ones there show the program of a volume that has none on record.
     pub out: Option<&'a Path>,
     pub copies: CopiesWanted,
+    /// A newer key signs without asking which group each head names.
+    pub replaces_any_group: bool,
     /// See [`Manifest::checks_later`]. It does nothing to a volume with copies.
     pub checks_later: bool,
     /// For a cell that has just answered, or that has to.
@@ -131,6 +133,7 @@ impl Hints<'_> {
             only_verifies: false,
             out: None,
             copies: CopiesWanted::AsBefore,
+            replaces_any_group: false,
             checks_later: false,
             timeout,
         }

@@ -1,13 +1,62 @@
 //! Merging what two mesh directories have signed of one volume's copies.
 
-use crate::records::register::{RegisteredCopies, SignedCopies};
+use super::Merge;
+use crate::records::register::{Register, RegisterEntry, RegisteredCopies, SignedCopies};
 use crate::stores::counting::NamedGroup;
 use crate::stores::plan::StorePlan;
 use crate::stores::survey::Survey;
+use crate::volumes::trails::{self, Trail};
 use crate::{MeshDir, invalid};
 use anyhow::Result;
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::time::Duration;
+use tallyguard_protocol::census::Whereabouts;
+
+impl Merge {
+    /// A register notes a retirement only by dropping the volume's copies, which uniting two would undo. So the cells
+    /// are asked about each volume that has copies in just one. If a cell is down, its volumes keep their room.
+    pub(super) fn retirements(
+        &mut self,
+        mesh: &MeshDir,
+        copy: &Path,
+        timeout: Duration,
+    ) -> Result<()> {
+        if !self.is_trusted {
+            return Ok(());
+        }
+        let mut lone = Vec::new();
+        for (with, without) in [(&*mesh.path, copy), (copy, &*mesh.path)] {
+            let mut without = Register::read(without)?;
+            for volume in Register::read(with)?.with_copies()? {
+                let is_lone = without.get(&volume.name)?.is_some_and(|it| it.copies.is_none());
+                lone.extend(is_lone.then_some(volume));
+            }
+        }
+        let mut trails =
+            Vec::from_iter(lone.iter().map(|it| Trail::from(it.id(), it.home.kept_by.route())));
+        trails::follow(mesh, &mut trails, timeout)?;
+        let retired =
+            lone.into_iter().zip(trails).filter(|it| it.1.row == Some(Whereabouts::Destroyed));
+        let (names, path) = (Vec::from_iter(retired.map(|it| it.0.name)), mesh.path.clone());
+        if !names.is_empty() {
+            self.take(
+                format!("the retirement of {} volumes with copies", names.len()),
+                move || {
+                    Register::update(&path, |register| {
+                        names.iter().try_for_each(|name| match register.get(name)? {
+                            Some(entry) => {
+                                register.set(name, RegisterEntry { copies: None, ..entry })
+                            }
+                            None => Ok(()),
+                        })
+                    })
+                },
+            );
+        }
+        Ok(())
+    }
+}
 
 /// Two directories may have put one volume in unrelated groups. Only its head can say which has it.
 pub(super) struct RivalGroups {

@@ -55,7 +55,8 @@ pub struct Merge {
 
 /// Works out what `copy` adds. It `is_trusted` if no host can have written to it.
 ///
-/// It asks the mesh only about a volume that the two have signed for unrelated groups of stores.
+/// It asks the mesh only about a volume that the two have signed for unrelated groups of stores, or that has
+/// copies in only one of them.
 pub fn plan(mesh: &MeshDir, copy: &Path, is_trusted: bool, timeout: Duration) -> Result<Merge> {
     let floors = [floor_records::DIR, floor_records::EVERY_CELL, floor_notes::DIR];
     for part in [CONFIG, AUTHORITY, MACHINES, CELLS, STORES]
@@ -87,6 +88,7 @@ pub fn plan(mesh: &MeshDir, copy: &Path, is_trusted: bool, timeout: Duration) ->
     merge.config(mesh, copy, &stores)?;
     merge.store_manifest(mesh, copy)?;
     merge.register(mesh, copy, RivalGroups::new(stores), timeout)?;
+    merge.retirements(mesh, copy, timeout)?;
     Ok(merge)
 }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use tallyguard_copies::{CopyStatus, Shortfall};
 use tallyguard_protocol::group::{COPIES, GroupId, ZoneIndex};
-use tallyguard_protocol::ids::PublicKey;
+use tallyguard_protocol::ids::{Digest, PublicKey};
 use tallyguard_protocol::record::Record;
 
 pub struct CopyCount {
@@ -86,6 +86,12 @@ impl fmt::Display for CopyLack {
 }
 
 impl CountedStore {
+    /// Whether it has checked the head against its files, and neither has it nor is fetching it.
+    pub fn has_looked_in_vain(&self) -> bool {
+        use Shortfall::{Behind, Damaged, Nothing, Spare};
+        matches!(self.lacks, Some(CopyLack::Says(Nothing | Behind | Damaged | Spare)))
+    }
+
     pub fn owner(&self) -> Option<PublicKey> {
         self.status.as_ref()?.owner
     }
@@ -119,6 +125,15 @@ impl CopyCount {
             CountedHead::Destroyed | CountedHead::LostWithCell => false,
             CountedHead::Unread(_) => true,
         }
+    }
+
+    pub fn has_data(&self) -> bool {
+        self.record().is_some_and(|it| it.digest != Digest::EMPTY)
+    }
+
+    /// Whether every store has answered, and none has the head or can get it.
+    pub fn is_without_holder(&self) -> bool {
+        self.stores.iter().all(CountedStore::has_looked_in_vain)
     }
 
     /// Why nothing can be said of its copies.

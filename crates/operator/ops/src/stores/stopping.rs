@@ -1,13 +1,12 @@
 //! Whether volumes could go on without some hosts.
 
-use super::counting::{CopyCount, CopyLack, CountedHead, CountedStore, NamedGroup, zones_of};
+use super::counting::{CopyCount, CountedHead, CountedStore, NamedGroup, zones_of};
 use super::survey::{Survey, SurveyDepth};
 use crate::unavailable;
 use anyhow::Result;
 use std::collections::BTreeSet;
-use tallyguard_copies::Shortfall;
 use tallyguard_protocol::group::StoreGroup;
-use tallyguard_protocol::ids::{Digest, PublicKey};
+use tallyguard_protocol::ids::PublicKey;
 
 /// A write and a boot each need this many.
 const ZONES_NEEDED: usize = 2;
@@ -32,7 +31,7 @@ pub fn check_is_safe(survey: Survey, machines: &[PublicKey]) -> Result<Vec<CopyC
 }
 
 fn risk(count: &CopyCount, stopped: &[PublicKey]) -> Option<String> {
-    let (None, &CountedHead::Live { record, is_recovered }) = (count.problem(), &count.head) else {
+    let (None, &CountedHead::Live { is_recovered, .. }) = (count.problem(), &count.head) else {
         return count.problem();
     };
     let runs_on = |it: &&CountedStore| !stopped.contains(&it.machine);
@@ -40,7 +39,7 @@ fn risk(count: &CopyCount, stopped: &[PublicKey]) -> Option<String> {
     let has_owner = |it: &&CountedStore| it.owner().is_some();
     let why = if zones_of(holders()) < ZONES_NEEDED {
         "fewer than two other zones hold it and can write"
-    } else if count.named == NamedGroup::Unknown && record.digest != Digest::EMPTY {
+    } else if count.named == NamedGroup::Unknown && count.has_data() {
         "its stores disagree on its group"
     } else if holders().any(|it| has_owner(&it))
         && zones_of(holders().filter(has_owner)) < ZONES_NEEDED
@@ -57,10 +56,7 @@ fn risk(count: &CopyCount, stopped: &[PublicKey]) -> Option<String> {
 /// The zones all of whose stores would tell a boot that they have no later ack than the head.
 fn whole_zones(count: &CopyCount, stopped: &[PublicKey]) -> usize {
     let would_answer = |store: &&CountedStore| {
-        use Shortfall::{Behind, Damaged, Nothing, Spare};
-        let has_checked =
-            matches!(store.lacks, None | Some(CopyLack::Says(Nothing | Behind | Damaged | Spare)));
-        has_checked && !stopped.contains(&store.machine)
+        (store.lacks.is_none() || store.has_looked_in_vain()) && !stopped.contains(&store.machine)
     };
     let broken =
         BTreeSet::from_iter(count.stores.iter().filter(|it| !would_answer(it)).map(|it| it.zone));
