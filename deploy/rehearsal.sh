@@ -11,7 +11,7 @@ rehearsed_path() { # MACHINE PATH
         /etc/tallyguard*) echo "$1/mesh${2#/etc/tallyguard}" ;;
         /usr/local/bin*) echo "$1${2#/usr/local/bin}" ;;
         /usr/local/lib/tallyguard*) echo "$1${2#/usr/local/lib/tallyguard}" ;;
-        /var/lib/tallyguard/store) echo "$1/store" ;;
+        /var/lib/tallyguard/store*) echo "$1${2#/var/lib/tallyguard}" ;;
         /var/lib/tallyguard/volumes*) echo "$1${2#/var/lib/tallyguard/volumes}" ;;
         *) echo "$2" ;;
     esac

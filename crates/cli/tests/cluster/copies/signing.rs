@@ -149,6 +149,18 @@ fn a_seed_must_fit_its_space_and_can_be_repeated_after_the_old_program_has_writt
 }
 
 #[test]
+fn a_seed_puts_nothing_in_the_volumes_folder_until_it_has_copied_every_file() {
+    let (mesh, manifest) = (with_hosts(3), "manifests/ledger.manifest");
+    mesh.kv("ledger", &mesh.scratch("disk")).booted().put("key", "value");
+    sign(&mesh, "--volume ledger --copies 3 --space 1GiB").ok();
+    std::fs::create_dir(mesh.scratch("disk/0000000000000001.checkpoint")).unwrap();
+    let flags = ["volume", "seed", "--machine", "host-1", "--manifest", manifest, "--disk", "disk"];
+    run(&mut mesh.command(&flags)).fails(1, "cannot copy");
+    let id = json_of(&mesh, "volume inspect ledger")["id"].take();
+    assert!(!mesh.local.hosts()[1].data_dir.join(id.as_str().unwrap()).exists());
+}
+
+#[test]
 fn a_retired_volume_gives_its_space_back_and_its_stores_delete_it() {
     let mesh = with_hosts(3);
     edit_config(&mesh, |text| text.replace("\"1.0 PiB\"", "\"10 GiB\""));
