@@ -59,3 +59,7 @@ The second version fails all three of those tests. A test that fails each sync o
 
 Ext4 ran on a loop device over a sparse file in a small tmpfs. With the tmpfs full, eight volumes were copied in and booted, and each boot's sync failed. With room again, each took a write,
 and the disk was then remounted. Release 0.2 had acked all eight writes, and all eight volumes were `corrupt`. Today's code had all eight, with their writes.
+
+## Since release 0.8
+
+The marker turned out not to be enough, and boots now [read from the disk](reading-from-the-disk.md) after all.

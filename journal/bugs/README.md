@@ -65,7 +65,7 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z40](Z40-a-close-ended-on-a-replaced-log.md) | A close ended on a failed trim, before it looked for damage. | fixed | `an_owner_heals_its_files_before_it_acks_a_write_or_closes` |
 | [Z41](Z41-a-healing-removed-another-volumes-log.md) | A healing removed another volume's log. | fixed | `a_healing_destroys_no_file_of_a_volume_that_has_taken_its_emptied_directory` |
 | [Z42](Z42-a-healing-keeps-filling-a-shared-disk.md) | A healing keeps filling a shared disk. | fixed | `a_healing_that_has_filled_its_disk_writes_nothing_more_until_that_has_more_room` |
-| [Z43](Z43-a-dropped-write-ends-a-healing.md) | A dropped write ends a healing that waits for room. | open; only read |  |
+| [Z43](Z43-a-dropped-write-ends-a-healing.md) | A dropped write ends a healing that waits for room. | fixed | `an_ignored_write_fails_the_calls_and_the_close_still_heals` |
 | [Z50](Z50-a-forgotten-include-lost-the-volume.md) | A forgotten `include` lost the volume. | fixed | `no_state_is_acked_on_damaged_bytes_of_a_log_that_its_draft_did_not_include` |
 | [Z51](Z51-the-reread-saw-pages-that-were-not-synced.md) | The reread was satisfied by pages that were not synced. | fixed | `bytes_that_another_has_put_back_after_the_sync_are_synced_again` |
 | [Z52](Z52-an-old-c-program-fenced-and-died.md) | A C program of 0.6 fenced the running instance, and then died. | fixed | `test_no_call_goes_while_the_soname_stays` |

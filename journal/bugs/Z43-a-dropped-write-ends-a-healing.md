@@ -1,12 +1,16 @@
-# A write that is dropped unseen ends a healing that waits for room
+# A write that was dropped unseen ended a healing that waited for room
 
-Status: open
-Found by: reading the code; it has not been played
+Status: fixed
+Found by: reading the code, and then played by the checker of the promises
 
-**How it would show.** A program sends writes and does not look at their results. While its healing waits for room, one is refused. The instance ends with
-`DroppedWrite`, and the volume is lost. The next boot refuses with an alarm.
+**How it showed.** While a healing waited for room, a program ignored a refused write, and then called `close`. That gave `bad_request`, and the next boot was `corrupt`.
 
-**Cause.** A refused write that nobody has seen ends the instance at once, since a later success would say that it was acked.
+**Cause.** A refused write that nobody had seen ended the instance at once, which wiped the only sound copy. So did a failed sync, and a recovery beside a segment that the head lacked.
 
-**Why it stays.** The healing could go on after the calls have begun to fail. But the error is fatal, so the program would exit all the same. This is a case of
-[damage that is not healed in time](../../docs/understand/limits.md#damage-is-not-healed-in-time).
+**Fix.** A healing records whether its cause is damage or a recovery. After damage, those errors fail every call, and the instance ends only once it has healed. `close` waits for that, and the samples call it after `io`.
+
+**Tests.** `an_ignored_write_fails_the_calls_and_the_close_still_heals`, `a_disk_that_fails_during_a_healing_fails_the_calls_and_the_close_still_heals`
+
+**Cost.** On a disk that never works again, such a `close` never returns. The program says so, and the operator decides.
+
+**What remains.** A program that is killed first, or exits with no `close`: see [the limit](../../docs/understand/limits.md#damage-is-not-healed-in-time).
