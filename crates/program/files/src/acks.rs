@@ -150,7 +150,8 @@ impl AckFollower<'_> {
                 Poll::Ready(outcome) => {
                     let number = *number;
                     self.check = None;
-                    return outcome.map(|()| number);
+                    // The replies that waited for it may rest on a call that the kernel has failed.
+                    return outcome.and_then(|()| self.staging.connection.check()).map(|()| number);
                 }
             }
         }

@@ -2,7 +2,8 @@
 
 use crate::acks::{self, Acks, HeldWrite};
 use crate::change::{FileCall, FileError, FileResult, malformed, require};
-use crate::contents::{BlockSweep, end_of};
+use crate::connection::KernelConnection;
+use crate::contents::end_of;
 use crate::format::{
     FileNode, FileOwner, InodeKind, InodeNumber, ListedName, OwnerNumber, ROOT, VERSION,
 };
@@ -24,7 +25,16 @@ const SET_GROUP: u16 = 0o2000;
 pub struct FileSystem {
     staging: Arc<Staging>,
     /// Calls that change anything take turns.
-    turn: Mutex<()>,
+    turn: Mutex<LaunchNotes>,
+}
+
+pub(crate) type ChangeTurn<'a> = MutexGuard<'a, LaunchNotes>;
+
+/// What this launch knows beside the keys.
+#[derive(Default)]
+pub(crate) struct LaunchNotes {
+    /// Damage has kept a truncation from finishing, or has hidden whether one is unfinished.
+    pub may_have_stray_blocks: bool,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -101,7 +111,7 @@ impl FileSystem {
     }
 
     pub fn write(&self, number: InodeNumber, offset: u64, data: &[u8]) -> FileResult<()> {
-        self.change(|call| call.write(number, offset, data))
+        self.stage_write(number, offset, data, CallReturns::AtOnce).map(drop)
     }
 
     /// Like [`Self::write`], for a caller that tells the program nothing until the write is saved.
@@ -111,9 +121,30 @@ impl FileSystem {
         offset: u64,
         data: &[u8],
     ) -> FileResult<HeldWrite<'_>> {
-        let (_turn, mut call) = (self.take_turn(), self.look());
+        let change = self.stage_write(number, offset, data, CallReturns::OnceSaved)?;
+        Ok(HeldWrite(&self.staging, change))
+    }
+
+    fn stage_write(
+        &self,
+        number: InodeNumber,
+        offset: u64,
+        data: &[u8],
+        returns: CallReturns,
+    ) -> FileResult<ChangeNumber> {
+        let turn = self.take_turn();
+        self.clear_up_to(&turn, number, end_of(offset, data.len() as u64)?)?;
+        let mut call = self.look();
         call.write(number, offset, data)?;
-        Ok(HeldWrite(&self.staging, self.stage(call, CallReturns::OnceSaved)?))
+        Ok(self.stage(call, returns)?)
+    }
+
+    pub(crate) fn connection(&self) -> &KernelConnection {
+        &self.staging.connection
+    }
+
+    pub(crate) fn blocks_in_a_step(&self) -> usize {
+        self.staging.pace.blocks_in_a_step
     }
 
     /// Whether a change would now have to wait for the volume.
@@ -127,9 +158,9 @@ impl FileSystem {
 
     /// Grows a file to cover these bytes. It reserves no room.
     pub fn allocate(&self, number: InodeNumber, offset: u64, length: u64) -> FileResult<()> {
-        self.change(|call| {
-            call.resize(number, call.size_of_file(number)?.max(end_of(offset, length)?))
-        })
+        let (turn, end) = (self.take_turn(), end_of(offset, length)?);
+        self.clear_up_to(&turn, number, end)?;
+        self.step(&turn, |call| call.resize(number, call.size_of_file(number)?.max(end)))
     }
 
     pub fn set_attributes(
@@ -137,8 +168,9 @@ impl FileSystem {
         number: InodeNumber,
         to: AttributeChanges,
     ) -> FileResult<FileNode> {
-        let turn = self.take_turn();
+        let mut turn = self.take_turn();
         let former_size = self.attributes(number)?.size;
+        self.clear_up_to(&turn, number, end_of(to.size.unwrap_or(0), 0)?)?;
         let inode = self.step(&turn, |call| {
             to.size.map_or(Ok(()), |size| call.resize(number, size))?;
             call.edit(number, |it| {
@@ -149,7 +181,9 @@ impl FileSystem {
                 it.modified = to.modified.unwrap_or(it.modified);
             })
         })?;
-        to.size.map_or(Ok(()), |_| self.trim(&turn, number, former_size))?;
+        if inode.size < former_size {
+            self.trim(&mut turn, number)?;
+        }
         Ok(inode)
     }
 
@@ -210,19 +244,11 @@ impl FileSystem {
         })
     }
 
-    /// Frees an inode that has no name, once nobody uses it. Other calls go on meanwhile.
-    pub fn purge(&self, number: InodeNumber) -> FileResult<()> {
-        let FileNode { links, size, .. } = self.attributes(number)?;
-        require(links == 0, Errno::EBUSY)?;
-        let mut sweep = BlockSweep::new(self.staging.pace.blocks_in_a_step, size);
-        while !self.change(|call| call.purge(number, &mut sweep))? {}
-        Ok(())
-    }
-
-    /// A *record* is a value that is kept outside the directory, and is saved as a file would be.
-    pub fn record(&self, name: &str) -> Result<Vec<u8>, Error> {
-        StagedView::of(&self.staging)
-            .with(&keys::record(name), |it| it.unwrap_or_default().to_vec())
+    /// A *record* is a value that is kept outside the directory, and is saved as a file would be. It is empty until
+    /// it is set, and None if it cannot be read.
+    pub fn record(&self, name: &str) -> Option<Vec<u8>> {
+        let key = keys::record(name);
+        self.look().if_readable(|call| call.with(&key, |it| it.unwrap_or_default().to_vec()))
     }
 
     pub fn set_record(&self, name: &str, value: Vec<u8>) -> Result<(), Error> {
@@ -230,21 +256,24 @@ impl FileSystem {
         self.staging.stage(CallWrites { writes, growth: 0 }, CallReturns::AtOnce).map(drop)
     }
 
-    fn look(&self) -> FileCall<'_> {
+    pub(crate) fn look(&self) -> FileCall<'_> {
         FileCall::new(StagedView::of(&self.staging))
     }
 
-    fn take_turn(&self) -> MutexGuard<'_, ()> {
+    pub(crate) fn take_turn(&self) -> ChangeTurn<'_> {
         self.turn.lock().expect("no call panics")
     }
 
-    fn change<T>(&self, body: impl FnOnce(&mut FileCall) -> FileResult<T>) -> FileResult<T> {
+    pub(crate) fn change<T>(
+        &self,
+        body: impl FnOnce(&mut FileCall) -> FileResult<T>,
+    ) -> FileResult<T> {
         self.step(&self.take_turn(), body)
     }
 
-    fn step<T>(
+    pub(crate) fn step<T>(
         &self,
-        _turn: &MutexGuard<()>,
+        _turn: &ChangeTurn,
         body: impl FnOnce(&mut FileCall) -> FileResult<T>,
     ) -> FileResult<T> {
         let mut call = self.look();
@@ -257,23 +286,6 @@ impl FileSystem {
         let FileCall { before, writes, growth, .. } = call;
         drop(before);
         self.staging.stage(CallWrites { writes, growth }, returns)
-    }
-
-    /// It keeps the turn, so that the file cannot grow over its old blocks.
-    fn trim(&self, turn: &MutexGuard<()>, number: InodeNumber, former_size: u64) -> FileResult<()> {
-        let mut sweep = BlockSweep::new(self.staging.pace.blocks_in_a_step, former_size);
-        while !self.step(turn, |call| call.trim(number, &mut sweep))? {}
-        Ok(())
-    }
-
-    fn finish_removals(&self) -> FileResult<()> {
-        let marked = |prefix| -> Result<Vec<InodeNumber>, Error> {
-            let marks =
-                StagedView::of(&self.staging).scan(&KeyRange::prefix(prefix), usize::MAX)?;
-            marks.iter().map(|(key, _)| keys::last_number(key).ok_or_else(malformed)).collect()
-        };
-        marked(keys::ORPHANS)?.into_iter().try_for_each(|number| self.purge(number))?;
-        marked(keys::TRUNCATED)?.into_iter().try_for_each(|it| self.trim(&self.take_turn(), it, 0))
     }
 }
 
@@ -293,7 +305,11 @@ impl NewFile<'_> {
 
 fn format_or_check(call: &mut FileCall) -> FileResult<()> {
     let refuse = |why: &str| Err(Refusal::WrongProgram.because(why).into());
-    match call.get::<u8>(keys::VERSION)? {
+    // A later format must move the root's key, so that key can stand in for a version that cannot be read.
+    let Some(version) = call.if_readable(|call| call.get::<u8>(keys::VERSION)) else {
+        return call.inode(ROOT).map(drop);
+    };
+    match version {
         Some(VERSION) => Ok(()),
         Some(_) => refuse("the volume's files are in a later release's format"),
         None if !call.before.scan(&KeyRange::default(), 1)?.is_empty() => {

@@ -3,7 +3,7 @@
 use crate::format::{FileNode, InodeNumber};
 use crate::keys;
 use crate::staged_view::StagedView;
-use crate::staging::Writes;
+use crate::staging::{ReadNeed, Writes};
 use fuser::Errno;
 use serde::{Serialize, de::DeserializeOwned};
 use std::time::SystemTime;
@@ -63,6 +63,14 @@ impl<'a> FileCall<'a> {
             Some(value) => Ok(look(value.as_deref())),
             None => Ok(self.before.with(key, look)?),
         }
+    }
+
+    /// For what can be done without. If `read` fails, the file system goes on.
+    pub fn if_readable<T>(&mut self, read: impl FnOnce(&Self) -> FileResult<T>) -> Option<T> {
+        self.before.need = ReadNeed::Optional;
+        let value = read(self).ok();
+        self.before.need = ReadNeed::Vital;
+        value
     }
 
     pub fn get<T: DeserializeOwned>(&self, key: &[u8]) -> FileResult<Option<T>> {

@@ -1,28 +1,12 @@
 //! A file's bytes, as blocks. Within a file's last block, all that lies past its end is zero.
 
-use crate::change::{FileCall, FileResult, malformed, require};
+use crate::change::{FileCall, FileResult, require};
 use crate::format::{BLOCK, InodeKind, InodeNumber};
 use crate::keys;
 use fuser::Errno;
 use std::ops::Range;
-use tallyguard_sdk::KeyRange;
 
 const MAX_SIZE: u64 = i64::MAX as u64;
-
-/// How far the deletion of a file's blocks has come.
-pub(crate) struct BlockSweep {
-    /// A search from the start would read again all that has been deleted.
-    next: u64,
-    step: usize,
-    /// It only spares deletions past the end, so it may be too small.
-    former_size: u64,
-}
-
-impl BlockSweep {
-    pub fn new(step: usize, former_size: u64) -> Self {
-        Self { next: 0, step, former_size }
-    }
-}
 
 /// Each block that these bytes of a file touch, with the part of it that they cover.
 fn pieces(bytes: Range<u64>) -> impl Iterator<Item = (u64, Range<usize>)> {
@@ -83,55 +67,20 @@ impl FileCall<'_> {
         self.edit(number, |it| (it.size, it.modified) = (size.max(end), it.changed)).map(drop)
     }
 
-    /// If it shrinks, the file must not grow again until [`Self::trim`] has finished.
+    /// If it shrinks, the caller must trim it before it gives up the turn.
     pub fn resize(&mut self, number: InodeNumber, size: u64) -> FileResult<()> {
-        if end_of(size, 0)? < self.size_of_file(number)? {
-            self.put(keys::truncated(number), &());
+        let former_size = self.size_of_file(number)?;
+        if end_of(size, 0)? < former_size {
+            let end = self.end_of_blocks(number, former_size);
+            self.put(keys::truncated(number), &end);
             let (key, kept) = (keys::block(number, size / BLOCK as u64), size as usize % BLOCK);
-            let mut last = self.block(&key)?;
-            last.truncate(kept);
-            self.writes.insert(key, without_last_zeros(last));
-        }
-        self.edit(number, |it| (it.size, it.modified) = (size, it.changed)).map(drop)
-    }
-
-    /// Takes a step of deleting the blocks past a truncated file's end. Returns whether it is done.
-    pub fn trim(&mut self, number: InodeNumber, sweep: &mut BlockSweep) -> FileResult<bool> {
-        if self.get::<()>(&keys::truncated(number))?.is_none() {
-            return Ok(true);
-        }
-        sweep.next = sweep.next.max(self.inode(number)?.size.div_ceil(BLOCK as u64));
-        let is_done = !self.delete_blocks(number, sweep)?;
-        if is_done {
-            self.delete(keys::truncated(number));
-        }
-        Ok(is_done)
-    }
-
-    /// Takes a step of deleting an orphan's blocks, and at last the orphan. Returns whether it is done.
-    pub fn purge(&mut self, number: InodeNumber, sweep: &mut BlockSweep) -> FileResult<bool> {
-        let is_done = !self.delete_blocks(number, sweep)?;
-        if is_done {
-            for key in [keys::inode, keys::orphan, keys::truncated] {
-                self.delete(key(number));
+            if kept > 0 {
+                let mut last = self.block(&key)?;
+                last.truncate(kept);
+                self.writes.insert(key, without_last_zeros(last));
             }
         }
-        Ok(is_done)
-    }
-
-    /// Finds the next block, and deletes it and those after it unread. Returns whether there was one.
-    fn delete_blocks(&mut self, number: InodeNumber, sweep: &mut BlockSweep) -> FileResult<bool> {
-        let rest = KeyRange::prefix(keys::blocks(number));
-        let found = self.before.scan(&rest.starting_at(keys::block(number, sweep.next)), 1)?;
-        let Some((key, _)) = found.iter().min() else { return Ok(false) };
-        let first = keys::last_number(key).ok_or_else(malformed)?;
-        let end = Some(sweep.former_size.div_ceil(BLOCK as u64)).filter(|&end| first < end);
-        sweep.next = end.unwrap_or(u64::MAX).min(first.saturating_add(sweep.step as u64));
-        for index in first..sweep.next {
-            self.growth -= BLOCK as i64;
-            self.delete(keys::block(number, index));
-        }
-        Ok(true)
+        self.edit(number, |it| (it.size, it.modified) = (size, it.changed)).map(drop)
     }
 
     fn block(&self, key: &[u8]) -> FileResult<Vec<u8>> {

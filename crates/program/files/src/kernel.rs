@@ -6,6 +6,7 @@
 use crate::appends::{DirectAppends, asks_for_a_sync, only_appends};
 use crate::calls::{AttributeChanges, FileSystem, NewFile, Replacing};
 use crate::change::{FileError, FileResult, require};
+use crate::connection::aborted;
 use crate::format::{
     BLOCK, FileNode, FileOwner, InodeKind, InodeNumber, ListedName, MAX_NAME, OwnerNumber, ROOT,
 };
@@ -79,11 +80,18 @@ impl FuseServer {
         config
     }
 
-    /// Serves a mount that another process has made on `device`, until that is unmounted.
-    /// `read_ahead` is that mount's `read_ahead_kb`.
-    pub fn serve(self, device: OwnedFd, mut read_ahead: File) -> io::Result<()> {
-        let watched = device.try_clone()?;
-        self.turn.device.get_or_init(|| watched);
+    /// Serves a mount that another process has made on `device`. If that ends, so does the file system, so keep
+    /// it from being unmounted. `read_ahead` is that mount's `read_ahead_kb`.
+    pub fn serve(self, device: OwnedFd, read_ahead: File) {
+        let files = self.files.clone();
+        files.end(self.run(device, read_ahead).map_or_else(Into::into, |()| aborted()));
+    }
+
+    fn run(self, device: OwnedFd, mut read_ahead: File) -> io::Result<()> {
+        for place in [&self.turn.device, &self.files.connection().0] {
+            let watched = device.try_clone()?;
+            place.get_or_init(|| watched);
+        }
         let session =
             self.begin(|server| Session::from_fd(server, device, SessionACL::All, Self::config()))?;
         read_ahead.write_all(READ_AHEAD_KIB.to_string().as_bytes())?;
@@ -171,7 +179,7 @@ impl FuseServer {
         let left = lookups.remove(&number).unwrap_or(0).saturating_sub(forgotten);
         if left > 0 {
             lookups.insert(number, left);
-        } else if self.files.attributes(number)?.links == 0 {
+        } else if self.files.is_orphan(number) {
             drop(lookups);
             self.turn.pass_on();
             self.files.purge(number)?;

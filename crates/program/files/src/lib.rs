@@ -9,14 +9,17 @@ mod acks;
 mod appends;
 mod calls;
 mod change;
+mod connection;
 mod contents;
 mod format;
 mod kernel;
 mod keys;
 mod names;
+mod removals;
 mod request_turn;
 mod staged_view;
 mod staging;
+mod sweeps;
 mod sync_habit;
 mod waiting;
 

@@ -1,6 +1,6 @@
 //! The volume with the staged changes over it. Nothing in it has been confirmed.
 
-use crate::staging::{Staging, Writes};
+use crate::staging::{ReadNeed, Staging, Writes};
 use std::ops::Bound;
 use std::sync::RwLockReadGuard;
 use tallyguard_sdk::{Error, KeyRange, Pairs};
@@ -8,11 +8,12 @@ use tallyguard_sdk::{Error, KeyRange, Pairs};
 pub(crate) struct StagedView<'a> {
     staged: RwLockReadGuard<'a, Writes>,
     staging: &'a Staging,
+    pub need: ReadNeed,
 }
 
 impl<'a> StagedView<'a> {
     pub fn of(staging: &'a Staging) -> Self {
-        Self { staged: staging.staged(), staging }
+        Self { staged: staging.staged(), staging, need: ReadNeed::Vital }
     }
 
     /// Gives `look` the value of `key`, without copying it.
@@ -23,7 +24,7 @@ impl<'a> StagedView<'a> {
     ) -> Result<T, Error> {
         match self.staged.get(key) {
             Some(value) => Ok(look(value.as_deref())),
-            None => self.staging.read(|view| look(view.get(key))),
+            None => self.staging.read(self.need, |view| look(view.get(key))),
         }
     }
 
@@ -34,8 +35,8 @@ impl<'a> StagedView<'a> {
         start: impl Fn() -> T,
         visit: impl Fn(&mut T, usize, &[u8]),
     ) -> Result<T, Error> {
-        let (staging, mut first) = (self.staging, Some(self));
-        staging.reading(|| {
+        let (staging, need, mut first) = (self.staging, self.need, Some(self));
+        staging.reading(need, || {
             let Self { staged, .. } = first.take().unwrap_or_else(|| Self::of(staging));
             staging.volume.read_unconfirmed(|view| {
                 let (mut gathered, mut places) = (start(), Vec::new());
@@ -57,7 +58,7 @@ impl<'a> StagedView<'a> {
 
     /// Some keys of `range` with their values: all of them, or at least `enough`.
     pub fn scan(&self, range: &KeyRange, enough: usize) -> Result<Pairs, Error> {
-        let mut found: Pairs = self.staging.read(|view| {
+        let mut found: Pairs = self.staging.read(self.need, |view| {
             let stored = view.range(range.clone()).filter(|it| !self.staged.contains_key(it.0));
             stored.take(enough).map(|(key, value)| (key.into(), value.into())).collect()
         })?;

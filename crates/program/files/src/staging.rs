@@ -3,6 +3,7 @@
 //! A call stages its changes in memory, and a commit gives the volume all that is staged as one transaction.
 //! So a block that is written often between two syncs is sealed once, and any number of waiters share a round.
 
+use crate::connection::KernelConnection;
 use crate::waiting::{ChangeNumber, WaitReason, WaitingList};
 use std::collections::{BTreeMap, VecDeque};
 use std::pin::Pin;
@@ -14,6 +15,7 @@ use tallyguard_sdk::{Error, View, Volume};
 const POISONED: &str = "no holder of the lock panics";
 /// How long to leave a volume alone that has turned a call away.
 const RETRY_PAUSE: Duration = Duration::from_millis(5);
+const CONNECTION_CHECK_PERIOD: Duration = Duration::from_millis(200);
 
 /// By key. None deletes it.
 pub(crate) type Writes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
@@ -64,9 +66,17 @@ pub(crate) enum CallReturns {
     OnceSaved,
 }
 
+/// Whether the file system can go on if a read fails.
+#[derive(Clone, Copy)]
+pub(crate) enum ReadNeed {
+    Vital,
+    Optional,
+}
+
 pub(crate) struct Staging {
     pub volume: Volume,
     pub pace: CommitPace,
+    pub connection: KernelConnection,
     /// Whoever holds this sees the volume still, since only a commit changes that.
     staged: RwLock<Writes>,
     state: Mutex<StagingState>,
@@ -124,8 +134,9 @@ impl Staging {
         pace: CommitPace,
         follow_acks: fn(&Self) -> Error,
     ) -> std::io::Result<Arc<Self>> {
-        let (staged, state, wanted, progress, ending) = Default::default();
-        let staging = Arc::new(Self { volume, pace, staged, state, wanted, progress, ending });
+        let (connection, staged, state, wanted, progress, ending) = Default::default();
+        let staging =
+            Arc::new(Self { volume, pace, connection, staged, state, wanted, progress, ending });
         staging.spawn("files-commit", Self::commit_for_ever)?;
         staging.spawn("files-ack", follow_acks)?;
         Ok(staging)
@@ -221,9 +232,18 @@ impl Staging {
         state.ended.clone().filter(|_| !is_done(&state)).map_or(Ok(()), Err)
     }
 
+    /// It looks at the device from time to time, since a wait on that would wake at every request.
     pub fn wait_for_the_end(&self) -> Error {
-        let state = self.ending.wait_while(self.state(), |it| it.ended.is_none()).expect(POISONED);
-        state.ended.clone().expect("only the end ends this wait")
+        loop {
+            let waited =
+                self.ending.wait_timeout_while(self.state(), CONNECTION_CHECK_PERIOD, |it| {
+                    it.ended.is_none()
+                });
+            let ended = waited.expect(POISONED).0.ended.clone();
+            if let Some(why) = ended.or_else(|| self.connection.check().err()) {
+                return self.end(why);
+            }
+        }
     }
 
     fn commit_for_ever(&self) -> Error {
@@ -289,13 +309,24 @@ impl Staging {
         }
     }
 
-    pub fn read<T>(&self, mut body: impl FnMut(&View<'_>) -> T) -> Result<T, Error> {
-        self.reading(|| self.volume.read_unconfirmed(&mut body))
+    pub fn read<T>(
+        &self,
+        need: ReadNeed,
+        mut body: impl FnMut(&View<'_>) -> T,
+    ) -> Result<T, Error> {
+        self.reading(need, || self.volume.read_unconfirmed(&mut body))
     }
 
-    /// A read that fails ends the file system. If a successor has removed the file, that is the news.
-    pub fn reading<T>(&self, read: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
-        self.persisting(read).map_err(|why| self.end(self.confirm().err().unwrap_or(why)))
+    /// A vital read that fails ends the file system. If a successor has removed the file, that is the news.
+    pub fn reading<T>(
+        &self,
+        need: ReadNeed,
+        read: impl FnMut() -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        self.persisting(read).map_err(|why| match need {
+            ReadNeed::Vital => self.end(self.confirm().err().unwrap_or(why)),
+            ReadNeed::Optional => why,
+        })
     }
 }
 

@@ -9,6 +9,7 @@ use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::watch;
 
 const RECORD: &str = "output";
+const UNREADABLE: &str = "[the earlier output cannot be read]\n";
 const KEPT_BYTES: usize = 32 << 10;
 
 /// The end of what this launch and earlier ones have printed.
@@ -27,9 +28,10 @@ struct OutputTail {
 }
 
 impl ProgramOutput {
-    pub fn open(files: Arc<FileSystem>) -> Result<Self, Error> {
-        let tail = OutputTail { kept: files.record(RECORD)?, ..OutputTail::default() };
-        Ok(Self { files, tail: watch::Sender::new(tail), readers: watch::Sender::new(0) })
+    pub fn open(files: Arc<FileSystem>) -> Self {
+        let kept = files.record(RECORD).unwrap_or_else(|| UNREADABLE.into());
+        let tail = OutputTail { kept, ..OutputTail::default() };
+        Self { files, tail: watch::Sender::new(tail), readers: watch::Sender::new(0) }
     }
 
     /// It may block as a write to a file does, so call it from one thread that is not the gate's.

@@ -44,7 +44,7 @@ impl Site {
         let ((volume, files), key) = (boot(&mesh, &disk), TlsIdentity::generate(&[]).unwrap());
         let (program, outside, runtime) = (listener(), listener(), Runtime::new().unwrap());
         let (inside, address) = (program.local_addr().unwrap(), outside.local_addr().unwrap());
-        let output = Arc::new(ProgramOutput::open(files.clone()).unwrap());
+        let output = Arc::new(ProgramOutput::open(files.clone()));
         let channel = ProgramChannel::new(&volume, "").unwrap();
         let ports = (&[PORT][..], Box::new(move |_| TcpStream::connect(inside)) as _);
         let gate = ReplyGate::new(channel, files.acks(), vec![key.pin()], ports, output.clone());
@@ -219,7 +219,7 @@ fn a_proxy_leaves_a_silent_owner_for_its_successor_on_another_host() {
     let ((volume, files), program) = (boot(&site.mesh, &site.disk.snapshot()), listener());
     let inside = program.local_addr().unwrap();
     let ports = (&[PORT][..], Box::new(move |_| TcpStream::connect(inside)) as _);
-    let output = Arc::new(ProgramOutput::open(files.clone()).unwrap());
+    let output = Arc::new(ProgramOutput::open(files.clone()));
     let channel = ProgramChannel::new(&volume, "").unwrap();
     let gate = ReplyGate::new(channel, files.acks(), vec![site.key.pin()], ports, output);
     site.runtime.spawn(gate.serve(standby.listen(16).unwrap().into_std().unwrap()));

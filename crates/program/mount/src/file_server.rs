@@ -88,11 +88,10 @@ fn boot() -> Result<FileServer, Error> {
     let files = Arc::new(FileSystem::open(volume.clone(), CommitPace::default())?);
     // If the device were closed before this process ends, the program's calls would fail.
     std::mem::forget(fuse.try_clone()?);
-    let (server, served) = (FuseServer::new(files.clone(), user), files.clone());
-    std::thread::Builder::new()
-        .spawn(move || server.serve(fuse, read_ahead.into()).map_err(|it| served.end(it.into())))?;
+    let server = FuseServer::new(files.clone(), user);
+    std::thread::Builder::new().spawn(move || server.serve(fuse, read_ahead.into()))?;
 
-    let output = Arc::new(ProgramOutput::open(files.clone())?);
+    let output = Arc::new(ProgramOutput::open(files.clone()));
     let inside = Arc::new(EnclosureLink(Mutex::new(inside)));
     let (channel, link) = (ProgramChannel::new(&volume, "")?, inside.clone());
     let ports = (&plan.ports[..], Box::new(move |port| link.connect(port)) as _);
@@ -185,7 +184,10 @@ impl EnclosureLink {
     fn start(&self) -> io::Result<File> {
         let socket = self.socket();
         channel::send(&*socket, &EnclosureOrder::Start, &[])?;
-        channel::receive(&*socket).map(|(ProgramStarted, [output])| output.into())
+        let (ProgramStarted, [output, directory]) = channel::receive(&*socket)?;
+        // The mount now outlasts the program, so the connection never ends but by a fault.
+        std::mem::forget(directory);
+        Ok(output.into())
     }
 
     fn connect(&self, port: u16) -> io::Result<TcpStream> {

@@ -3,6 +3,7 @@
 use crate::orders::{EnclosureOrder, InnerSocket, ProgramStarted};
 use crate::plan::MountPlan;
 use crate::{filter, unpacking};
+use rustix::fs::{Mode, OFlags, open};
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socket_with};
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, wait};
 use std::io::{self, PipeWriter, Write, stdin};
@@ -33,7 +34,9 @@ fn obey(plan: &MountPlan) -> io::Result<()> {
         let signal = match channel::receive(stdin())? {
             (EnclosureOrder::Start, []) => {
                 let (reader, output) = io::pipe()?;
-                channel::send(stdin(), &ProgramStarted, &[reader.as_fd()])?;
+                let flags = OFlags::PATH | OFlags::CLOEXEC;
+                let directory = open(&plan.directory, flags, Mode::empty())?;
+                channel::send(stdin(), &ProgramStarted, &[reader.as_fd(), directory.as_fd()])?;
                 program = Some(start(plan, output)?);
                 continue;
             }

@@ -13,7 +13,8 @@ pub enum EnclosureOrder {
     Interrupt,
 }
 
-/// Comes with the reading end of the program's output, which ends once the whole enclosure has.
+/// Comes with the reading end of the program's output, which ends once the whole enclosure has, and with
+/// the mounted directory.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ProgramStarted;
 

@@ -1,5 +1,6 @@
 //! Unmodified programs on a mounted directory.
 
+mod aborts;
 mod full_disks;
 mod history;
 mod manual;

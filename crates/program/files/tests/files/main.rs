@@ -2,6 +2,7 @@
 
 mod acks;
 mod crashes;
+mod damage;
 mod large_files;
 mod stored_format;
 

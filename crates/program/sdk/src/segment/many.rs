@@ -5,6 +5,7 @@ use super::cursor::SortedPage;
 use super::file::{DataPlace, SealedSegment};
 use super::pointer::BlockPointer;
 use super::reader::{ReadFailure, SegmentReader};
+use super::run::may_spare_a_block;
 use super::runs::Runs;
 use crate::wiped::Wiped;
 use std::sync::Arc;
@@ -123,16 +124,23 @@ fn read_all(
             bytes += u64::from(at.length);
             before < BYTES_AT_ONCE
         };
-        let now;
-        (now, reads) = reads.split_at(reads.iter().take_while(has_room).count());
+        let now = &reads[..reads.iter().take_while(has_room).count()];
         let addresses = now.iter().map(|(at, trails)| trails[0].segment.address_of(*at));
         let mut stored = reader.fetch_all(&addresses.collect::<Result<Vec<_>, _>>()?).into_iter();
-        for (at, trails) in now {
+        for &(at, trails) in now {
             let segment = trails[0].segment;
-            search(
-                segment.check(reader, *at, stored.next().ok_or_else(|| segment.damaged())?)?,
-                trails,
-            );
+            reads = &reads[1..];
+            match segment.check(reader, at, stored.next().ok_or_else(|| segment.damaged())?) {
+                Ok(bytes) => search(bytes, trails),
+                Err(failure) if at != trails[0].place.block && may_spare_a_block(&failure) => {
+                    let blocks = trails.chunk_by(|a, b| a.place.block == b.place.block);
+                    let singly = Vec::from_iter(blocks.map(|it| (it[0].place.block, it)));
+                    read_all(reader, &singly, search)?;
+                    // The source may have stopped at that failure.
+                    break;
+                }
+                Err(failure) => return Err(failure),
+            }
         }
     }
     Ok(())

@@ -8,6 +8,7 @@ use super::pointer::BlockPointer;
 use super::reader::{ReadFailure, SegmentReader};
 use crate::wiped::Wiped;
 use std::collections::VecDeque;
+use std::io::ErrorKind::{TimedOut, WouldBlock};
 use std::sync::Arc;
 
 /// A walk that has read this many blocks is a scan. It then reads whole groups, and spares the cache.
@@ -35,7 +36,8 @@ pub(super) fn parts_from<'a>(parts: &'a [SegmentPart], key: &[u8]) -> &'a [Segme
 struct IndexPlace {
     block: Arc<Wiped>,
     next: usize,
-    span: BlockPointer,
+    /// None once it has failed.
+    span: Option<BlockPointer>,
 }
 
 pub(super) struct RunWalk {
@@ -66,27 +68,32 @@ impl RunWalk {
     }
 }
 
-/// The data of the first of `spans`. The others are read at the same time, and go to `ahead` up to the first that
-/// fails. A scan that gets that far reads it again.
+/// Whether the blocks of a span that has failed are worth reading singly, since nobody may want the bad one.
+pub(super) fn may_spare_a_block(failure: &ReadFailure) -> bool {
+    !matches!(failure.error.kind(), TimedOut | WouldBlock)
+}
+
+/// The data of the first of `spans`, or None if its blocks must be read singly. The others are read at the same time,
+/// and go to `ahead` up to the first that fails. A scan that gets that far reads it again.
 fn read_spans(
     reader: SegmentReader,
     segment: &SealedSegment,
     spans: &[BlockPointer],
     ahead: &mut VecDeque<Arc<Wiped>>,
-) -> Result<Arc<Wiped>, ReadFailure> {
+) -> Result<Option<Arc<Wiped>>, ReadFailure> {
+    let singly = |failure| if may_spare_a_block(&failure) { Ok(None) } else { Err(failure) };
     let keep = |at: &BlockPointer, span: &Arc<Wiped>| {
         reader.cache.iter().for_each(|cache| cache.spans.insert(at.id(), span));
     };
     if let [at] = spans {
-        return segment.read(reader, *at).inspect(|span| keep(at, span));
+        return segment.read(reader, *at).inspect(|span| keep(at, span)).map(Some).or_else(singly);
     }
     let addresses = spans.iter().map(|at| segment.address_of(*at));
     let stored = reader.fetch_all(&addresses.collect::<Result<Vec<_>, _>>()?);
     let mut checked = (spans.iter().zip(stored))
         .map(|(at, stored)| segment.check(reader, *at, stored).inspect(|span| keep(at, span)));
-    let first = checked.next().ok_or_else(|| segment.damaged())??;
-    ahead.extend(checked.map_while(Result::ok));
-    Ok(first)
+    let first = checked.next().ok_or_else(|| segment.damaged())?;
+    first.inspect(|_| ahead.extend(checked.map_while(Result::ok))).map(Some).or_else(singly)
 }
 
 impl PageSource for RunWalk {
@@ -112,8 +119,9 @@ impl PageSource for RunWalk {
                     let further = index.child(*next + BLOCKS_BEFORE_SPANS);
                     if self.blocks_read >= BLOCKS_BEFORE_SPANS
                         && further.is_some_and(|it| bounds.ends_after(it.bound))
+                        && let Some(span) = span.take()
+                        && let Some(bytes) = read_spans(reader, segment, &[span], &mut self.ahead)?
                     {
-                        let bytes = read_spans(reader, segment, &[*span], &mut self.ahead)?;
                         let rest = SortedPage::starting_at(from.max(child.bound), bytes);
                         self.index = None;
                         return Ok(Some(rest));
@@ -142,7 +150,8 @@ impl PageSource for RunWalk {
                 (self.blocks_read, self.spans_read) = (BLOCKS_BEFORE_SPANS, self.spans_read + 1);
                 return Ok(Some(page(bytes)));
             }
-            if self.blocks_read >= BLOCKS_BEFORE_SPANS {
+            let is_scanning = self.blocks_read >= BLOCKS_BEFORE_SPANS;
+            if is_scanning {
                 let most = self.spans_read / 2;
                 let mut room = MOST_BYTES_AHEAD.saturating_sub(span.length.into());
                 let later = (next + 1..root.children()).take(most).map_while(|at| {
@@ -152,12 +161,14 @@ impl PageSource for RunWalk {
                 });
                 let spans = Vec::from_iter(std::iter::once(span).chain(later));
                 self.spans_read += 1;
-                return Ok(Some(page(read_spans(reader, segment, &spans, &mut self.ahead)?)));
+                if let Some(bytes) = read_spans(reader, segment, &spans, &mut self.ahead)? {
+                    return Ok(Some(page(bytes)));
+                }
             }
             let block = segment.cached(reader, group.pointer, BlockRole::Index)?;
             let next =
                 IndexBlock::parse(&block).and_then(|it| it.seek(from)).ok_or_else(damaged)?;
-            self.index = Some(IndexPlace { block, next, span });
+            self.index = Some(IndexPlace { block, next, span: (!is_scanning).then_some(span) });
         }
         Ok(None)
     }
