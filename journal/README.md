@@ -155,6 +155,9 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Modelling copies](copies-model.md) | Do the planned rules for stores keep every acked write, delete only dead files, and never flap? |
 | | [Who may be a store](groups-of-stores.md) | Where is a group signed, how does a store read heads, and how does a group change? |
 | | [Who says which group a volume has](who-owns-the-group.md) | How do the tools, the stores and old manifests come to agree on it? |
+| | [A group never goes back](group-order.md) | Which of two signed groups is the later, when keys change too? |
+| | [When a store counts](store-fitness.md) | How does a store know that it could give the next receipt, and which files has it hashed? |
+| | [Stores and revoked hosts](stores-and-revocations.md) | How do stores learn of a revocation, and how is a thief's receipt made worthless without telling programs? |
 | | [Noticing lost writes in a group of six](lost-writes-among-spares.md) | Which stores must a boot hear after a recovery? |
 | | [The disk over stores](disk-over-stores.md) | How does a program write to, boot from and take over through its stores, and what does a write cost? |
 | | [What a write costs a store](store-threads.md) | Where do its CPU and wake-ups go, and which thread should use the disk? |
