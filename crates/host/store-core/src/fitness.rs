@@ -114,10 +114,9 @@ impl Fitness {
         {
             return Ok(self.fault(now).is_none());
         }
-        if self.disk.is_overdue(now)
-            || self.mesh.is_overdue(now)
-            || wake.is_due(asked_at + PATIENCE)
-        {
+        // The unanswered question may be for a cell that is gone, so the count's own gets a chance.
+        let patience = if self.mesh.is_overdue(now) { FRESH_READING } else { PATIENCE };
+        if self.disk.is_overdue(now) || wake.is_due(asked_at + patience) {
             return Ok(false);
         }
         self.waiting.insert(volume);

@@ -67,9 +67,7 @@ impl HeadWatch {
 
     /// Any reading will do, so it does not displace one that a launch wants.
     pub fn want_any(&mut self, manifest: &Arc<CopiedVolume>) {
-        if self.open.is_none() {
-            self.wanted.get_or_insert_with(|| manifest.clone());
-        }
+        self.wanted.get_or_insert_with(|| manifest.clone());
     }
 
     pub fn has(&self, reading: FreshReading) -> bool {

@@ -110,7 +110,10 @@ impl Replica {
         if around.fitness.begins_a_probe(cause, around.now) {
             around.use_disk(JobPurpose::Probe, ShelfOp::Probe);
         }
-        if self.is_open() && around.fitness.begins_a_reading(cause, around.now) {
+        if self.is_open()
+            && !self.heads.is_asking()
+            && around.fitness.begins_a_reading(cause, around.now)
+        {
             self.heads.want_any(self.manifests.latest());
         }
     }

@@ -4,6 +4,7 @@ use crate::world::*;
 use std::time::Duration;
 use tallyguard_copies::{FromStore, Shortfall, ToStore};
 use tallyguard_protocol::head_reader::StoreRefusal;
+use tallyguard_protocol::store_link::LinkPeer;
 use tallyguard_store_core::{StoreCensus, StorePeriods, Unfitness};
 
 fn census(world: &World, store: usize) -> StoreCensus {
@@ -55,6 +56,23 @@ fn the_metrics_show_an_unfit_store_though_nobody_asks_and_its_owner_beats() {
         let StoreCensus { fault, whole, unfit, short_of_copies, .. } = census(&world, 0);
         assert_eq!((fault, whole, unfit, short_of_copies), (Some(why), 0, 1, 1));
     }
+}
+
+#[test]
+fn a_volume_whose_cell_is_gone_spoils_no_other_volumes_count() {
+    let mut world = World::new(3, 0);
+    let mut owner = world.filled();
+    let stray = world.manifest("stray", 0, SPACE);
+    let volume = stray.volume.id();
+    world.lost = Some(volume);
+    world.connect(0, LinkPeer::Program(stray.into()));
+    for _ in 0..5 {
+        world.beat(&mut owner);
+        world.wait(SECOND);
+    }
+    let visit = world.connect(0, LinkPeer::Visitor).unwrap();
+    world.send(0, visit, ToStore::Count { volume, head: world.head() });
+    assert_eq!(world.count(0), None);
 }
 
 #[test]

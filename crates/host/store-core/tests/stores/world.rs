@@ -44,6 +44,8 @@ pub struct World {
     pub is_mesh_silent: bool,
     /// What the mesh answers every store.
     pub refusal: Option<StoreRefusal>,
+    /// No cell answers for this other volume.
+    pub lost: Option<VolumeId>,
     pub readings: usize,
     /// Each store's questions, and the answers that are on their way.
     questions: Vec<(usize, u64)>,
@@ -105,6 +107,7 @@ impl World {
             generation: 0,
             is_mesh_silent: false,
             refusal: None,
+            lost: None,
             readings: 0,
             questions: Vec::new(),
             answers: VecDeque::new(),
@@ -182,6 +185,7 @@ impl World {
                     self.inboxes.entry(link).or_default().push(message);
                 }
                 FleetOutput::Closed { link, .. } => _ = self.closed.insert(link),
+                FleetOutput::ReadHead { volume, .. } if Some(volume.id()) == self.lost => {}
                 FleetOutput::ReadHead { store, ticket, .. } => self.questions.push((store, ticket)),
             }
         }
