@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::mpsc;
 use std::time::{Duration, Instant, SystemTime};
 use tallyguard_copies::{HeadPosition, ReceiptReport};
@@ -108,7 +108,8 @@ impl Histories {
         }
     }
 
-    /// Returns the new file, and how many more entries it should take.
+    /// Returns the new file, and how many more entries it should take. That is open only for reading, since a disk
+    /// cannot be remounted read-only while any file is open for writing.
     fn write(&self, dir: &Dir) -> io::Result<(File, usize)> {
         let directory = dir.prepare_sync()?;
         dir.remove_if_present(DRAFT)?;
@@ -122,7 +123,7 @@ impl Histories {
         dir.rename(DRAFT, HISTORY)?;
         dir.remove_if_present(STOPPED_MARK)?;
         directory.sync()?;
-        Ok((file, self.volumes.len() + SPARE_ENTRIES))
+        Ok((dir.open(HISTORY)?, self.volumes.len() + SPARE_ENTRIES))
     }
 
     /// Runs until the store ends. It writes the whole file again if that fails, is removed, or has grown long.
@@ -139,8 +140,8 @@ impl Histories {
                 let mut bytes = Vec::new();
                 entry.append_to(&mut bytes);
                 is_synced = false;
-                open = open.and_then(|(mut file, room)| {
-                    file.write_all(&bytes).ok().map(|()| (file, room.saturating_sub(1)))
+                open = open.and_then(|(file, room)| {
+                    append(dir, &bytes).ok().map(|()| (file, room.saturating_sub(1)))
                 });
             }
             let is_saved = |(file, room): &(File, usize)| {
@@ -150,6 +151,11 @@ impl Histories {
             open = open.filter(is_saved).or_else(|| self.write(dir).ok());
         }
     }
+}
+
+fn append(dir: &Dir, bytes: &[u8]) -> io::Result<()> {
+    let file = dir.open_to_rewrite(HISTORY)?;
+    file.write_all_at(bytes, file.metadata()?.len())
 }
 
 type Changes = mpsc::Receiver<HistoryEntry>;
@@ -255,6 +261,14 @@ mod tests {
         assert_eq!(read(scratch.path()).unwrap(), Some(5));
         fs::remove_dir(scratch.path().join(VOLUME.to_string())).unwrap();
         assert!(read(scratch.path()).unwrap() > Some(5));
+    }
+
+    #[test]
+    fn the_file_that_stays_open_cannot_be_written() {
+        let scratch = tempfile::tempdir().unwrap();
+        let (mut file, _) =
+            Histories::begun_now().write(&Dir::at(scratch.path()).unwrap()).unwrap();
+        assert!(file.write_all(b"0").is_err() && file.sync_data().is_ok());
     }
 
     #[test]
