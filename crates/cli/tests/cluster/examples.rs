@@ -136,7 +136,7 @@ fn a_sealed_file_of_260_mib_is_whole_after_a_crash_at_every_step_of_a_write() {
         assert!(found == content, "after {step}");
     }
     assert!(file.write(100, &content[100 * BLOCK..103 * BLOCK], "never"));
-    assert_eq!(files(&file.disk).len(), 4, "an index, the first blocks, the last, and the gaps");
+    assert_eq!(files(&file.disk).len(), 5, "an index, two files of blocks, the gaps and a proof");
 }
 
 #[test]

@@ -5,6 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use tallyguard_layout::{FileName, GroupId, Listed};
+use tallyguard_protocol::group::COPIES;
 use tallyguard_protocol::ids::{Digest, Hash, PublicKey, VolumeId};
 
 /// A message from a store.
@@ -53,7 +54,8 @@ pub enum FromStore {
     },
     /// Whether a standby may take the watched volume.
     Vacancy(Vacancy),
-    /// The answer to `Locate`.
+    /// The answer to `Locate`. A frozen store also sends it to a boot, before it answers `Ask`. It then names a log
+    /// that proves a later ack than the head's, up to the last record. A launch of release 0.7 ignores that.
     Located {
         /// The volume.
         volume: VolumeId,
@@ -89,10 +91,27 @@ pub enum FromStore {
         /// None unless the store holds that head, or the head that has since replaced it.
         cover: Option<Cover>,
     },
-    /// The manifests of an offered volume, whose group no longer has the peer.
+    /// The manifests of an offered volume, whose group no longer has the peer. To a boot, before the answer to
+    /// `Ask`, it is the [`ChangedZones`] of the boot's group, which a launch of release 0.7 ignores.
     Superseded(Bytes),
     /// The answer to `AskReceipts`, in the order of its heads.
     Receipts(Vec<ReceiptReport>),
+}
+
+/// For each zone of a group, whether a group that is planned to follow it has another machine there.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ChangedZones(pub [bool; COPIES]);
+
+impl ChangedZones {
+    /// One byte for each zone.
+    pub fn encode(self) -> Bytes {
+        Bytes::from_iter(self.0.map(u8::from))
+    }
+
+    /// None if the length is wrong.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        Some(Self(<[u8; COPIES]>::try_from(bytes).ok()?.map(|it| it != 0)))
+    }
 }
 
 /// A home's word that it holds a head.

@@ -18,7 +18,7 @@ mod answer;
 mod receipts;
 mod request;
 
-pub use answer::{CopyStatus, Cover, FromStore, LinkRefusal, Shortfall, Vacancy};
+pub use answer::{ChangedZones, CopyStatus, Cover, FromStore, LinkRefusal, Shortfall, Vacancy};
 pub use receipts::{HeadPosition, ReceiptReport, ReceiptedRecords};
 pub use request::{Completes, FilePiece, ToStore};
 

@@ -127,6 +127,19 @@ impl StoreGroup {
         self.homes(volume).contains(&machine)
     }
 
+    /// A zone is unchanged if each of the `later` groups has one with no other machine. Any two stores that ack a
+    /// write in such a group include one from any two unchanged zones.
+    pub fn zones_changed_by<'a>(
+        &self,
+        later: impl IntoIterator<Item = &'a Self> + Clone,
+    ) -> [bool; COPIES] {
+        self.zones.each_ref().map(|own| {
+            let is_within =
+                |zone: &GroupZone| zone.machines.iter().all(|it| own.machines.contains(it));
+            !later.clone().into_iter().all(|group| group.zones.iter().any(is_within))
+        })
+    }
+
     pub fn hash(&self) -> Hash {
         Hash::of("tallyguard group", self)
     }

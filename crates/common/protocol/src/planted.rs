@@ -159,6 +159,8 @@ pub enum Bug {
     StoreDeletesUnderItsOwnTip,
     StoreNeverFreezes,
     RecoveredHeadNeedsOnlyReceipts,
+    OneZonesProofIsOnlyAVote,
+    DrainedZoneCountsAsWhole,
     EmptyVolumeNamesNoGroup,
     OlderGroupMayClaim,
     NewerKeyOutranksTheGroup,

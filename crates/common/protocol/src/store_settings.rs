@@ -2,6 +2,7 @@
 //! address proves who listens there, and with the rest a host can harm only its own store, as it could anyway.
 
 use crate::cell::CellRef;
+use crate::group::COPIES;
 use crate::ids::{Hash, MachineTag, PublicKey};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,6 +36,9 @@ pub struct HostBriefing {
     pub cells: Vec<CellRef>,
     /// The hashes of the groups that this store's volumes can have.
     pub groups: Vec<Hash>,
+    /// For each replaced group of this store, by its hash, the zones in which a later one has another machine.
+    #[serde(default)]
+    pub changed_zones: BTreeMap<Hash, [bool; COPIES]>,
     /// Signing keys with a lower serial are retired.
     pub signer_floor: u32,
     /// The store asks the cells too, but may start while those are away.

@@ -132,6 +132,7 @@ pub(crate) enum DiskTask {
     Look,
     Append(FileName),
     Name(FileName),
+    KeepProof(FileName),
     Chore,
     Fetch,
     Install,

@@ -25,6 +25,7 @@ struct MemoryDirectory {
     files: BTreeMap<FileSlot, Vec<u8>>,
     /// The files that were named or noted as sound.
     hashed: BTreeSet<FileName>,
+    proofs: BTreeMap<FileName, Vec<u8>>,
     is_unreadable: bool,
 }
 
@@ -93,6 +94,17 @@ impl MemoryShelf {
         let Some(directory) = contents.volumes.get(&volume) else { return Vec::new() };
         let read = |it: ShelvedFile| (it.file, directory.files[&FileSlot::Named(it.file)].clone());
         directory.named().map(read).collect()
+    }
+
+    /// The volume's logs that were kept as proof of lost writes.
+    pub fn proofs(&self, volume: VolumeId) -> Vec<FileName> {
+        self.contents()
+            .volumes
+            .get(&volume)
+            .iter()
+            .flat_map(|it| it.proofs.keys())
+            .copied()
+            .collect()
     }
 
     /// Puts these in place of all the volume's files, and tells nobody.
@@ -212,6 +224,10 @@ impl MemoryDirectory {
             VolumeOp::Splice(log, offset) => {
                 let bytes = self.files.remove(&FileSlot::Fetched).ok_or(ErrorKind::NotFound)?;
                 self.write(FileSlot::Named(*log), *offset, &[bytes.into()])?;
+            }
+            VolumeOp::KeepProof(log) => {
+                let bytes = self.files.get(&FileSlot::Named(*log)).ok_or(ErrorKind::NotFound)?;
+                self.proofs.entry(*log).or_insert_with(|| bytes.clone());
             }
             VolumeOp::Remove(slots) => self.files.retain(|slot, _| !slots.contains(slot)),
             VolumeOp::NoteSound(file) => _ = self.hashed.insert(*file),

@@ -67,6 +67,8 @@ pub enum VolumeOp {
     NoteDamaged(FileName),
     /// Copies the whole fetched draft into a log at this offset as `Write` would, and removes the draft.
     Splice(FileName, u64),
+    /// Gives a log a second name, durably, unless it has one. Only `Erase` removes that.
+    KeepProof(FileName),
     /// Removes those of the files that exist. It needs no sync.
     Remove(Vec<FileSlot>),
     /// Removes the whole directory, the label last.
@@ -141,6 +143,7 @@ impl ShelfOp {
             VolumeOp::Write { .. }
             | VolumeOp::Name(..)
             | VolumeOp::Splice(..)
+            | VolumeOp::KeepProof(_)
             | VolumeOp::NoteSound(_)
             | VolumeOp::NoteDamaged(_) => 1,
             VolumeOp::Look | VolumeOp::Read { .. } | VolumeOp::Remove(_) | VolumeOp::Erase => 0,

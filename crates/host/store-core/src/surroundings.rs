@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 use tallyguard_copies::{FromStore, LinkRefusal, MAX_READ_BYTES, MAX_READS, ToStore};
 use tallyguard_protocol::copied_volume::CopiedVolume;
+use tallyguard_protocol::group::COPIES;
 use tallyguard_protocol::ids::{Hash, MachineTag, PublicKey, VolumeId};
 
 #[derive(Debug)]
@@ -28,6 +29,8 @@ pub(crate) struct Surroundings {
     pub signer_serial: u32,
     /// The hashes of the groups that such a manifest may name.
     pub planned_groups: Vec<Hash>,
+    /// For each group that the plan has replaced, the zones that have other machines since.
+    pub changed_zones: BTreeMap<Hash, [bool; COPIES]>,
     pub revoked: BTreeSet<MachineTag>,
     links: BTreeMap<LinkNumber, CallerLink>,
     /// A volume has lost files, so others may have too.
@@ -64,6 +67,7 @@ impl Surroundings {
             volumes: 0,
             signer_serial: 0,
             planned_groups: Vec::new(),
+            changed_zones: BTreeMap::new(),
             revoked: BTreeSet::new(),
             links: BTreeMap::new(),
             doubts_the_disk: false,

@@ -29,6 +29,7 @@ const MAX_CHECKED: usize = 8 << 20;
 const PROBE: &str = ".probe";
 const DRAFT_SUFFIX: &str = ".draft";
 const STRAY_SUFFIX: &str = ".stray";
+const PROOF_SUFFIX: &str = ".proof";
 /// What is copied between two syncs, so that no other volume's sync waits behind much.
 const SPLICE_PIECE: u64 = 1 << 20;
 /// A log is filled with zeros this far ahead, more as it grows. A sync then has no size or extent to record.
@@ -185,8 +186,11 @@ impl DirShelf {
     fn erase(&self, volume: VolumeId) -> io::Result<()> {
         lock(&self.volumes).remove(&volume);
         let dir = self.subdirectory(&volume.to_string())?;
-        let is_ours =
-            |name: &&String| FileName::parse(name).is_some() || name.ends_with(DRAFT_SUFFIX);
+        let is_ours = |name: &&String| {
+            FileName::parse(name).is_some()
+                || name.ends_with(DRAFT_SUFFIX)
+                || name.ends_with(PROOF_SUFFIX)
+        };
         dir.list()?.iter().filter(is_ours).try_for_each(|name| dir.remove_if_present(name))?;
         [CHECKED, LABEL].into_iter().try_for_each(|name| dir.remove_if_present(name))?;
         Ok(rustix::fs::unlinkat(&self.root, volume.to_string(), AtFlags::REMOVEDIR)?)
@@ -213,6 +217,7 @@ impl Shelf for DirShelf {
             VolumeOp::NoteSound(file) => opened()?.note_check(*file, true)?,
             VolumeOp::NoteDamaged(file) => opened()?.note_check(*file, false)?,
             VolumeOp::Splice(log, offset) => opened()?.splice(*log, *offset)?,
+            VolumeOp::KeepProof(log) => opened()?.keep_proof(*log)?,
             VolumeOp::Remove(slots) => opened()?.remove(slots)?,
             VolumeOp::Erase => self.erase(*volume)?,
         }
@@ -428,6 +433,18 @@ impl VolumeShelf {
             Ok(())
         })?;
         self.remove(&[FileSlot::Fetched])
+    }
+
+    fn keep_proof(&self, log: FileName) -> io::Result<()> {
+        let (name, directory) = (format!("{log}{PROOF_SUFFIX}"), self.dir.prepare_sync()?);
+        match rustix::fs::linkat(&self.dir, log.to_string(), &self.dir, &name, AtFlags::empty()) {
+            Ok(()) => {
+                tracing::warn!(path = ?self.dir.path().join(name), "this log proves that the mesh has lost writes")
+            }
+            Err(Errno::EXIST) => {}
+            Err(error) => return Err(error.into()),
+        }
+        directory.sync()
     }
 
     fn remove(&self, slots: &[FileSlot]) -> io::Result<()> {

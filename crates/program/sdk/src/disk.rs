@@ -231,6 +231,9 @@ pub enum DiskReply {
     /// The same, for a boot, if the instance that made the newest log writes to this very directory.
     /// Without it, only a promoted standby fences a busy owner.
     WritersFiles(Vec<FileName>),
+    /// The same, for a recovered head, with the start of each log that some store holds against it. Any host can
+    /// make those up, so they count only as far as they open with the volume's key.
+    DisputedFiles(Vec<FileName>, Vec<(FileName, Vec<u8>)>),
     /// The stores of a volume with copies cannot show the head of a [`DiskOp::List`]. The boot reads the head
     /// again, and ends with this alarm if they cannot show the same one twice.
     Lacking(crate::Error),

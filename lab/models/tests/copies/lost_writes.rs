@@ -102,3 +102,34 @@ fn no_other_rule_does_both() {
     }
     assert!(faults(EveryStore).1 > 0);
 }
+
+/// The stores that say `Proof` in zone `hostile` have made it up, so it does not open with the volume's key.
+#[test]
+fn a_proof_that_is_opened_with_the_key_counts_from_one_zone_and_gives_a_hostile_one_no_veto() {
+    let proves = |case: &Case, store| case.says(store, Holding::Proof);
+    for hostile in 0..3 {
+        let opens = |case: &Case| (0..6).any(|it| it % 3 != hostile && proves(case, it));
+        let is_heard = |case: &Case| (0..6).any(|it| proves(case, it));
+        let stops = |rule: &dyn Fn(&Case) -> bool| {
+            let is_honest = |case: &Case| case.must_boot() && !opens(case);
+            Case::all().filter(is_honest).any(|it| !it.boots(TwoWholeZones) || rule(&it))
+        };
+        assert!(!stops(&opens) && stops(&is_heard));
+        assert!(Case::all().any(|it| opens(&it) && it.boots(TwoWholeZones)), "two zones hide some");
+    }
+}
+
+/// A later group has a seventh store in zone `drained`, which the boot's manifest lacks. Any two stores of that
+/// group in different zones have taken a lost write.
+#[test]
+fn two_whole_zones_notice_a_later_groups_loss_only_if_neither_has_changed() {
+    for drained in 0..3 {
+        let zone_of = |store| if store == 6 { drained } else { store % 3 };
+        let pairs = (0..7).flat_map(|one| (0..one).map(move |other| [one, other]));
+        let pairs = Vec::from_iter(pairs.filter(|it| zone_of(it[0]) != zone_of(it[1])));
+        for unheard in 0..3 {
+            let is_heard = |store: &usize| *store < 6 && zone_of(*store) != unheard;
+            assert_eq!(pairs.iter().all(|pair| pair.iter().any(is_heard)), unheard == drained);
+        }
+    }
+}

@@ -1,6 +1,7 @@
 //! Seeds, planted bugs, and takeovers whose times are simulated.
 
 mod groups;
+mod lost_writes;
 mod renewals;
 
 use super::faults::{GroupFault, HostileZone, StoreLie};

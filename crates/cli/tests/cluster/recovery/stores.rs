@@ -4,6 +4,7 @@ use crate::copies::mending::{await_equal_copies, await_metric, contents, shelf, 
 use crate::copies::signing::json_of;
 use crate::copies::{await_copies, destroy_host, kv_on, on_host, with_hosts};
 use crate::support::{Local, Program, copy_files, eventually};
+use std::collections::BTreeMap;
 
 #[test]
 fn stores_keep_every_file_after_a_recovery_that_has_lost_writes() {
@@ -72,11 +73,38 @@ fn limit_lost_writes_that_only_one_zone_has_go_unnoticed_while_it_is_away() {
 }
 
 #[test]
-fn limit_lost_writes_that_only_one_zone_has_freeze_its_store_and_stop_no_boot() {
+fn one_zones_proof_stops_the_boot_and_outlasts_a_volume_that_goes_on_without_it() {
     let mesh = leave_one_zone_with_the_lost_writes();
-    mesh.local.hosts()[1].start().unwrap();
+    let (witness, shelf) = (&mesh.local.hosts()[1], shelf(&mesh, 1));
+    witness.start().unwrap();
     await_metric(&mesh, 1, r#"volumes{state="frozen"}"#, |count| count == 1);
-    assert_eq!(kv_on(&mesh, "ledger", 2).get("0").unwrap(), "0".repeat(200));
+    Program::start(&mut on_host(&mesh, "kv", "ledger", 2)).refused("mesh_behind", 5);
+    let has_proof = |files: &BTreeMap<String, _>| files.keys().any(|it| it.ends_with(".log.proof"));
+    let mut proofs = eventually("it keeps its proof", || contents(&shelf).filter(has_proof));
+    proofs.retain(|name, _| name.ends_with(".proof"));
+
+    witness.kill();
+    write(&mesh, 2);
+    witness.start().unwrap();
+    await_copies(&mesh, "ledger", 3);
+    let kept = eventually("its files can be read", || contents(&shelf));
+    assert!(proofs.iter().all(|(name, bytes)| kept[name] == *bytes));
+}
+
+#[test]
+fn a_program_that_has_closed_leaves_proof_of_its_last_ack_with_one_copy_and_with_three() {
+    let mesh = with_hosts(3);
+    let launches =
+        || [mesh.run_command("kv", "one", &mesh.scratch("one")), on_host(&mesh, "kv", "ledger", 0)];
+    let mut programs = launches().map(|mut it| Program::start(&mut it).booted());
+    programs.iter_mut().for_each(|it| _ = it.put("key", "live"));
+    mesh.recover_from_old_logs(|| {
+        programs.iter_mut().for_each(|it| _ = it.put("key", "deleted"));
+        programs.iter_mut().for_each(|it| assert_eq!(it.finish(), Some(0)));
+    });
+    // They are left with only their disks to go by.
+    mesh.local.hosts().iter().for_each(|host| host.start().unwrap());
+    launches().iter_mut().for_each(|it| Program::start(it).refused("mesh_behind", 5));
 }
 
 #[test]

@@ -114,7 +114,8 @@ fn the_joiner_then_the_leader_dies_throughout_a_swap() {
                     .flatten()
                     .for_each(|&node| mesh.restart(node, NodeDisk::Kept).unwrap());
                 assert_eq!(mesh.wait_healthy(TIMEOUT).unwrap().failures_tolerated, 2);
-                assert_eq!(put(&witness, "healed", "yes"), counter + 1);
+                // The proof of the last ack takes one counter, if the witness has idled.
+                assert!([1, 2].contains(&(put(&witness, "healed", "yes") - counter)));
             }
         }
     });

@@ -166,6 +166,7 @@ impl Replica {
                 caller.question = Some(BootQuestion { head, reading, look, told: None });
                 caller.pin = self.files.find(head).map(|needs| (needs, now + PIN_PATIENCE));
                 self.mending.hurry();
+                self.show_later_groups(link, &self.launches[&link].manifest, around);
             }
             (ToStore::Claimed { epoch }, None) => {
                 let named = self.heads.trusted().map(|it| (it.epoch, it.owner));
@@ -311,8 +312,9 @@ impl Replica {
                     wake.is_due(around.now + PIN_PATIENCE);
                 }
                 Err(why) if question.told != Some(why) => {
-                    around.send(link, FromStore::Lacks { digest, why });
                     caller.question = Some(BootQuestion { told: Some(why), ..question });
+                    self.show_proof(link, digest, around);
+                    around.send(link, FromStore::Lacks { digest, why });
                 }
                 Err(_) => {}
             }

@@ -12,6 +12,7 @@ mod launches;
 mod leaving;
 mod log_index;
 mod looks;
+mod proofs;
 mod scrub;
 mod seconds;
 mod sweep;
@@ -31,6 +32,7 @@ use inflow::Inflow;
 use launches::LinkedLaunch;
 use leaving::Departure;
 use looks::{DirectoryLooks, ToolQuestion};
+use proofs::LossProofs;
 use scrub::Scrub;
 use seconds::Seconds;
 use std::collections::BTreeMap;
@@ -70,6 +72,7 @@ pub(crate) struct Replica {
     failure: Option<(Duration, Duration)>,
     files: Holdings,
     heads: HeadWatch,
+    proofs: LossProofs,
     /// What the last head whose record the store had needs, and that head's epoch.
     verified: Option<(Needs, u64)>,
     /// The store has all that the head needs.
@@ -130,6 +133,7 @@ impl Replica {
             failure: None,
             files: Holdings::default(),
             heads: HeadWatch::default(),
+            proofs: LossProofs::default(),
             verified: None,
             is_whole: false,
             whole_at: None,
@@ -308,9 +312,9 @@ impl Replica {
             return;
         }
         let epoch = self.heads.known.map(|it| it.epoch);
-        match head {
-            ReadHead::Live(record) => self.heads.take(record, around),
-            ReadHead::Unborn => self.heads.take(Record::UNBORN, around),
+        let record = match head {
+            ReadHead::Live(record) => record,
+            ReadHead::Unborn => Record::UNBORN,
             ReadHead::Refused(_) => return self.heads.take_refusal(around),
             ReadHead::Destroyed => {
                 self.heads.take_refusal(around);
@@ -318,7 +322,9 @@ impl Replica {
                 self.close(LinkRefusal::Destroyed, around);
                 return self.stage = ReplicaStage::Doomed;
             }
-        }
+        };
+        self.heads.take(record, around);
+        self.find_proofs(&record, around);
         match self.heads.known.map(|it| it.epoch) {
             same if same == epoch => {}
             Some(0) => self.signs = OwnerSigns::Vacant,
@@ -340,7 +346,7 @@ impl Replica {
             fetch.abandon(around);
         }
         self.inflows.clear();
-        (self.files, self.verified, self.mending) = Default::default();
+        (self.files, self.verified, self.mending, self.proofs) = Default::default();
         (self.is_whole, self.whole_at) = (false, None);
     }
 
@@ -401,6 +407,8 @@ impl Replica {
             (DiskTask::Install, Ok(_)) => self.fetch_job_ended(true, around),
             (DiskTask::Append(file), Ok(_)) => self.appended(file, around),
             (DiskTask::Name(file), Ok(_)) => self.named(file, around),
+            (DiskTask::KeepProof(log), Ok(_)) => self.proofs.note_kept(log),
+            (DiskTask::KeepProof(_), Err(_)) => {}
             (DiskTask::Remove, Ok(_)) => self.is_removing = false,
             // The old label still names the volume, and a full disk must not close it.
             (DiskTask::Label, _) => self.is_labelling = false,

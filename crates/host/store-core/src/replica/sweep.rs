@@ -46,18 +46,22 @@ impl Replica {
         if self.is_removing {
             return;
         }
-        let is_in_use = |file| {
-            let mut pins = self.launches.values().filter_map(|it| it.pin.as_ref());
-            pins.any(|pin| pin.0.get(file).is_some())
-                || self.inflows.get(&file).is_some_and(|it| it.is_writing || !it.is_empty())
-                || self.chore_file() == Some(file)
-        };
-        let is_junk = |file: &FileName| self.is_dead(*file) && !is_in_use(*file);
         let has_only_needed = self.verified.as_ref().is_none_or(|(needs, _)| {
             self.is_whole
                 && self.files.len()
                     == needs.inventory.files.len() + usize::from(needs.log.is_some())
         });
+        if !has_only_needed {
+            self.find_passed_proofs(around);
+        }
+        let is_in_use = |file| {
+            let mut pins = self.launches.values().filter_map(|it| it.pin.as_ref());
+            pins.any(|pin| pin.0.get(file).is_some())
+                || self.inflows.get(&file).is_some_and(|it| it.is_writing || !it.is_empty())
+                || self.chore_file() == Some(file)
+                || !self.proofs.may_go(file)
+        };
+        let is_junk = |file: &FileName| self.is_dead(*file) && !is_in_use(*file);
         let files = self.files.iter().map(|it| it.0).take_while(|_| !has_only_needed);
         let mut slots = Vec::from_iter(files.filter(is_junk).map(FileSlot::Named));
 

@@ -59,6 +59,7 @@ impl StoreCore {
     /// Tells it which groups the operator has planned.
     pub fn take_briefing(&mut self, briefing: &HostBriefing) {
         self.around.planned_groups.clone_from(&briefing.groups);
+        self.around.changed_zones.clone_from(&briefing.changed_zones);
     }
 
     /// The next thing to do. Take them all after each call that changes the core.

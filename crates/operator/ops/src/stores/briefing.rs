@@ -6,8 +6,9 @@ use crate::MeshDir;
 use crate::cell::Cell;
 use crate::records::floor_records;
 use anyhow::Result;
-use tallyguard_protocol::group::StoreGroup;
-use tallyguard_protocol::ids::PublicKey;
+use std::collections::BTreeMap;
+use tallyguard_protocol::group::{COPIES, StoreGroup};
+use tallyguard_protocol::ids::{Hash, PublicKey};
 use tallyguard_protocol::store_settings::HostBriefing;
 
 pub fn briefing_for(mesh: &MeshDir, machine: PublicKey, signer_floor: u32) -> Result<HostBriefing> {
@@ -23,7 +24,22 @@ pub fn briefing_for(mesh: &MeshDir, machine: PublicKey, signer_floor: u32) -> Re
         stores: StoreHosts::with_keys_in(mesh).addresses(),
         cells,
         groups,
+        changed_zones: changed_zones(&plan, machine),
         signer_floor,
         revoked: floor_records::all_on_file(&mesh.path)?.revoked,
     })
+}
+
+/// A recovery can put a head back to any earlier group, so this has all that the machine was in.
+fn changed_zones(plan: &StorePlan, machine: PublicKey) -> BTreeMap<Hash, [bool; COPIES]> {
+    let mut changed = BTreeMap::new();
+    for current in plan.current() {
+        let line = Vec::from_iter(plan.line(current));
+        for (at, group) in
+            line.iter().enumerate().skip(1).filter(|it| it.1.zone_of(machine).is_some())
+        {
+            changed.insert(group.hash(), group.zones_changed_by(line[..at].iter().copied()));
+        }
+    }
+    changed
 }

@@ -159,8 +159,8 @@ impl AppendQuorums {
                 continue;
             }
             append.ticks_without = (append.ticks_without + 1) % PATIENCE_TICKS;
-            // A successor may have the stores, and no advance will go out to show that.
-            if append.ticks_without == 0 {
+            // A successor may have the stores, and no advance will go out to show that. No call waits for a proof.
+            if append.ticks_without == 0 && !append.is_ack_proof {
                 links.outputs.push_back(CopiesOutput::Word(StoresWord::AskTheMesh));
             }
         }

@@ -56,7 +56,8 @@ impl CheckedFiles {
         self.start_of(wanted).len() as u64..wanted.length
     }
 
-    fn start_of(&self, wanted: Listed) -> &[u8] {
+    /// The part that it did.
+    pub fn start_of(&self, wanted: Listed) -> &[u8] {
         let held = self.files.get(&wanted.file).map_or(&[][..], |held| &held.1);
         &held[..held.len().min(wanted.length as usize)]
     }

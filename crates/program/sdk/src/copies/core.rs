@@ -291,7 +291,7 @@ impl CopiesCore {
         let links = &mut self.links;
         match &mut self.role {
             LaunchRole::Booting(boot) => {
-                if boot.search.as_mut().is_some_and(|it| std::mem::take(&mut it.is_fetching)) {
+                if boot.search.as_mut().is_some_and(HeadSearch::tick) {
                     links.outputs.push_back(CopiesOutput::Word(StoresWord::Fetching));
                 }
                 if let Some(failure) = boot.search.as_ref().and_then(|it| it.failure(links)) {

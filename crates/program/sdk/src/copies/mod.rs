@@ -16,6 +16,7 @@ mod blocks;
 mod boot_files;
 mod core;
 mod disk;
+mod disputes;
 mod links;
 mod presence;
 mod range;

@@ -73,6 +73,11 @@ impl RangeRead {
         self.is_short || self.unasked.is_empty() && self.asked.is_empty()
     }
 
+    /// What has come with no gap. It is not yet checked.
+    pub fn so_far(&self) -> &[u8] {
+        &self.bytes
+    }
+
     /// None if the store lacked some of them. They are not yet checked.
     pub fn into_bytes(self) -> Option<Vec<u8>> {
         (!self.is_short).then_some(self.bytes)

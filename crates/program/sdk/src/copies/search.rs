@@ -5,16 +5,19 @@
 //! given receipts, since a launch that could not write must not fence an owner that can.
 //!
 //! After a recovery that is too little. The writes that it lost may have had the receipts of any two stores in
-//! different zones, spares included. Only every store of two zones is sure to include one of those.
+//! different zones, spares included. Only every store of two zones is sure to include one of those. A zone to
+//! which a later group has added a machine is not whole without it, so it cannot be one of the two. The boot then
+//! hears out [the other stores](super::disputes).
 
 use super::boot_files::CheckedFiles;
+use super::disputes::Disputes;
 use super::links::{GroupLinks, LinkUse, StoreLinkId, StoreSet};
 use super::range::RangeRead;
 use crate::disk::DiskReply;
 use crate::{Error, Refusal, Stall};
 use bytes::Bytes;
 use std::collections::BTreeMap;
-use tallyguard_copies::{FromStore, LinkRefusal, Shortfall, ToStore};
+use tallyguard_copies::{ChangedZones, FromStore, LinkRefusal, Shortfall, ToStore};
 use tallyguard_layout::{Listed, counter_of};
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::planted::Bug;
@@ -28,8 +31,11 @@ pub(super) struct HeadSearch {
     /// What each store has said on its present link.
     standings: BTreeMap<u8, StoreStanding>,
     fetches: Vec<(Listed, RangeRead)>,
+    /// What each store's host knows of the groups that follow this launch's.
+    changed_zones: BTreeMap<u8, ChangedZones>,
+    disputes: Disputes,
     /// Some bytes have come since the last tick.
-    pub is_fetching: bool,
+    is_fetching: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -55,6 +61,8 @@ impl HeadSearch {
             is_recovered,
             standings: BTreeMap::new(),
             fetches: Vec::new(),
+            changed_zones: BTreeMap::new(),
+            disputes: Disputes::default(),
             is_fetching: false,
         }
     }
@@ -66,12 +74,24 @@ impl HeadSearch {
     pub fn link_down(&mut self, link: StoreLinkId) {
         self.standings.remove(&link.store);
         self.fetches.retain(|fetch| fetch.1.link != link);
+        self.disputes.link_down(link);
+    }
+
+    /// Returns whether the time since the last tick was well spent, so that it does not count towards a timeout.
+    pub fn tick(&mut self) -> bool {
+        std::mem::take(&mut self.is_fetching) | self.disputes.tick()
     }
 
     pub fn hear(&mut self, store: u8, message: &FromStore) {
         let standing = match *message {
             FromStore::Receipt { digest, log } if digest == self.head => StoreStanding::Holds(log),
             FromStore::Lacks { digest, why } if digest == self.head => StoreStanding::Lacks(why),
+            FromStore::Located { log: Some(log), .. } => return self.disputes.note(store, log),
+            FromStore::Superseded(ref zones) => {
+                return self
+                    .changed_zones
+                    .extend(ChangedZones::decode(zones).map(|it| (store, it)));
+            }
             _ => return,
         };
         self.standings.insert(store, standing);
@@ -87,6 +107,7 @@ impl HeadSearch {
         self.is_fetching = true;
         let on_it = self.fetches.iter_mut().filter(|fetch| fetch.1.link == link);
         on_it.for_each(|fetch| fetch.1.hear(id, bytes, links));
+        self.disputes.hear_bytes(link, id, bytes, links);
     }
 
     fn those(&self, is_in: impl Fn(StoreStanding) -> bool) -> StoreSet {
@@ -115,8 +136,15 @@ impl HeadSearch {
         let is_vouched_for = links.span_two_zones(vouchers)
             || Bug::BootNeedsOneReceipt.is_planted() && !vouchers.is_empty();
         if let Some(needs) = files.whole().filter(|_| is_vouched_for && self.is_undisputed(links)) {
-            return Some(DiskReply::Files(needs.files().map(|listed| listed.file).collect()));
+            let names = needs.files().map(|listed| listed.file).collect();
+            if !self.is_recovered || Bug::OneZonesProofIsOnlyAVote.is_planted() {
+                return Some(DiskReply::Files(names));
+            }
+            let spoken = self.those(|it| it != StoreStanding::Lacks(Shortfall::Mending));
+            let logs = self.disputes.hear_out(spoken == links.all(), files, links)?;
+            return Some(DiskReply::DisputedFiles(names, logs));
         }
+        self.disputes.pause();
         let have_all_spoken = links.linked().without(self.those(|_| true)).is_empty();
         self.is_passed().filter(|_| have_all_spoken).map(DiskReply::Lacking)
     }
@@ -125,14 +153,22 @@ impl HeadSearch {
     fn is_undisputed(&self, links: &GroupLinks) -> bool {
         use Shortfall::{Behind, Damaged, Nothing, Spare};
         if !self.is_recovered || Bug::RecoveredHeadNeedsOnlyReceipts.is_planted() {
-            return true;
+            return !links.span_two_zones(self.lacking(Shortfall::Frozen));
         }
         let content = self.those(|standing| match standing {
             StoreStanding::Lacks(why) => matches!(why, Nothing | Behind | Damaged | Spare),
             StoreStanding::Holds(_) | StoreStanding::Spoiled => true,
         });
-        let is_whole = |zone| links.those(|it| it.zone == zone).without(content).is_empty();
-        links.span_two_zones(links.those(|member| is_whole(member.zone)))
+        // A store's word rules out only pairs that have its own zone, so a hostile one gains nothing by it.
+        [[0, 1], [0, 2], [1, 2]].into_iter().any(|zones: [u8; 2]| {
+            let stores = links.those(|it| zones.contains(&it.zone));
+            let has_changed = |store| {
+                let changed = self.changed_zones.get(&store);
+                changed.is_some_and(|it| zones.iter().any(|zone| it.0[usize::from(*zone)]))
+                    && !Bug::DrainedZoneCountsAsWhole.is_planted()
+            };
+            stores.without(content).is_empty() && !stores.iter().any(has_changed)
+        })
     }
 
     fn fetch(&mut self, files: &CheckedFiles, links: &mut GroupLinks) {

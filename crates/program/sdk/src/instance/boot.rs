@@ -11,7 +11,7 @@ use super::load::{LoadStep, Loader};
 use super::recovered_head::RecoveredHeads;
 use super::replay::Loaded;
 use super::segment_check::SegmentCheck;
-use super::survey::{FileSurvey, Findings};
+use super::survey::{FileSurvey, Findings, hear_disputes};
 use super::{Launch, Purpose};
 use crate::disk::{
     BootFiles, DiskOp, DiskReply, FileKind, FileName, GroupId, SegmentDepth, SignedGroup,
@@ -134,6 +134,10 @@ impl DiskCheck {
                 if files.iter().any(|it| it.kind == FileKind::Log && it.counter > self.head.epoch) {
                     claimant.note_owners_directory();
                 }
+                return self.disk_done(DiskReply::Files(files), claimant);
+            }
+            (CheckStage::Listing, DiskReply::DisputedFiles(files, logs)) => {
+                hear_disputes(&self.keys, logs, &mut claimant.witness);
                 return self.disk_done(DiskReply::Files(files), claimant);
             }
             (CheckStage::Surveying(survey), DiskReply::Bytes(bytes)) => {

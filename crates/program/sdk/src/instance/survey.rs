@@ -44,6 +44,19 @@ impl Findings {
     }
 }
 
+/// Shows `witness` as much of each log's start as opens with the volume's key.
+pub(super) fn hear_disputes(keys: &Keys, logs: Vec<(FileName, Vec<u8>)>, witness: &mut Witness) {
+    for (file, mut bytes) in logs {
+        if let Ok(Some((reader, from))) = Reader::open(keys, file, &bytes) {
+            witness.note_file(file, from);
+            bytes.drain(..reader.position() as usize);
+            let mut cursor = Cursor::new(file, reader);
+            cursor.feed(bytes);
+            cursor.show_records_to(witness);
+        }
+    }
+}
+
 enum Reading {
     Header(FileName),
     Records(Box<Cursor>),

@@ -12,13 +12,13 @@ fn play_on_six(seed: u64, script: Script) -> Checked {
 }
 
 /// Each bug must show `symptom`.
-fn holds_on_six(bugs: &[Bug], symptom: &str, script: Script) {
+pub(super) fn holds_on_six(bugs: &[Bug], symptom: &str, script: Script) {
     FEW_SEEDS.for_each(|seed| assert_eq!(play_on_six(seed, script), Ok(()), "seed {seed}"));
     bugs.iter().for_each(|&bug| is_caught(|seed| play_on_six(seed, script), bug, symptom));
 }
 
 impl CopiesWorld {
-    fn expect_refusal(&mut self, host: usize, expected: Code) -> Checked {
+    pub(super) fn expect_refusal(&mut self, host: usize, expected: Code) -> Checked {
         match self.refusal_on(host) {
             Some(code) if code == expected => Ok(()),
             ended => Err(format!("a boot ended {ended:?}, and not {expected:?}")),

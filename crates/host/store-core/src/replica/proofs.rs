@@ -1,0 +1,95 @@
+//! The logs that prove that the mesh has lost writes. A store shows them to boots, and never lets go of them.
+//!
+//! A volume may go on from the older state while this store is away. The head then passes those logs, and they are
+//! dead. So each gets a second name first, which the store removes only with the whole volume.
+
+use super::{DiskTask, Replica};
+use crate::surroundings::Surroundings;
+use crate::{LinkNumber, VolumeOp};
+use std::collections::BTreeMap;
+use tallyguard_copies::{ChangedZones, FromStore};
+use tallyguard_layout::{FileName, Listed, Witness, counter_of};
+use tallyguard_protocol::copied_volume::CopiedVolume;
+use tallyguard_protocol::ids::{Digest, Hash};
+use tallyguard_protocol::record::Record;
+
+#[derive(Debug, Default)]
+pub(super) struct LossProofs {
+    /// Whether each has its second name yet.
+    logs: BTreeMap<FileName, bool>,
+    /// The last of those that the last reading was behind.
+    against_the_head: Option<Listed>,
+}
+
+impl LossProofs {
+    pub fn may_go(&self, file: FileName) -> bool {
+        self.logs.get(&file) != Some(&false)
+    }
+
+    pub fn note_kept(&mut self, log: FileName) {
+        self.logs.insert(log, true);
+    }
+}
+
+impl Replica {
+    /// Call it after each reading.
+    pub(super) fn find_proofs(&mut self, head: &Record, around: &mut Surroundings) {
+        let indexes = self.files.iter().filter(|_| self.heads.is_frozen);
+        let against = indexes.filter_map(|(file, kept)| {
+            let (index, mut witness) = (kept.index.as_ref()?, Witness::default());
+            index.testify(&mut witness);
+            witness.check(head).err().map(|_| Listed {
+                file,
+                length: index.length,
+                hash: Hash([0; 32]),
+            })
+        });
+        let against = Vec::from_iter(against);
+        self.proofs.against_the_head = against.last().copied();
+        against.into_iter().for_each(|log| self.keep_proof(log.file, around));
+    }
+
+    /// Call it before files are swept. A claim skips only counters that were never acked, so a log that names an
+    /// ack among those proves a loss, even to a store that never saw the head behind it.
+    pub(super) fn find_passed_proofs(&mut self, around: &mut Surroundings) {
+        let logs = || self.files.iter().filter_map(|(file, it)| Some((file, it.index.as_ref()?)));
+        let is_skipped = |acked| {
+            let starts = logs().filter_map(|(log, it)| Some((it.scanner.start()?, log)));
+            starts.into_iter().any(|(from, log)| counter_of(from) < acked && acked < log.counter)
+        };
+        let passed = logs().filter(|(log, it)| self.is_dead(*log) && is_skipped(it.acked));
+        for log in Vec::from_iter(passed.map(|it| it.0)) {
+            self.keep_proof(log, around);
+        }
+    }
+
+    /// If the disk fails at that, the log keeps its first name.
+    fn keep_proof(&mut self, log: FileName, around: &mut Surroundings) {
+        if !self.proofs.logs.contains_key(&log) {
+            self.proofs.logs.insert(log, false);
+            self.submit(DiskTask::KeepProof(log), VolumeOp::KeepProof(log), around);
+        }
+    }
+
+    /// With no key the store cannot tell a true proof from rot, but the boot can.
+    pub(super) fn show_proof(&self, link: LinkNumber, head: Digest, around: &mut Surroundings) {
+        if let log @ Some(_) = self.proofs.against_the_head {
+            around.send(link, FromStore::Located { volume: self.id, head, log });
+        }
+    }
+
+    /// A recovery may have lost writes that a later group took, so the boot must know where that one differs.
+    pub(super) fn show_later_groups(
+        &self,
+        link: LinkNumber,
+        own: &CopiedVolume,
+        around: &mut Surroundings,
+    ) {
+        let (group, latest) = (own.group(), self.manifests.latest().group());
+        let signed = (latest.number > group.number).then(|| group.zones_changed_by([latest]));
+        let planned = around.changed_zones.get(&own.group_id().hash).copied();
+        if let Some(zones) = planned.or(signed) {
+            around.send(link, FromStore::Superseded(ChangedZones(zones).encode()));
+        }
+    }
+}
