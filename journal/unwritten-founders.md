@@ -20,11 +20,11 @@ never runs. That held in 44,314 states with a write and two terms. The model als
 | Why only before the activation? | At any time | If the founder was only slow and another voter then dies, the change has closed the cell. Before the activation that costs only a new plan. |
 | Whose word? | The leader's | Its host could drop a sound founder by not hearing it. |
 | | A new opinion, "has not written", at level 5 | A dead founder keeps its cell at level 4, so it would never be sent. The opinion that gives a spare a vote will do, and the change needs no entry that 0.4 cannot read. |
-| How long does it wait? | Until every founder has written or gone | A founder that only the leader cannot hear would hold it up for ever. |
+| How long does it wait? | At most 6 s more, as up to 0.7 | The leader's host could skip that with its clock. So it now waits until every founder has written or gone. |
 | | Three seconds for all | A founder of a large cell needs longer to fetch its state. One that is heard gets as long as a joiner. |
 
 ## Costs and limits
 
-- An activation waits about 3 s for a dead founder, 6 s for one that only the leader cannot hear, and 10 s and 30 µs a volume for one
-  whose disk hangs. Otherwise it waits for the slowest founder's first sync.
-- A leader of 0.4 does none of this, and a leader's host can skip the wait. The outcome is then the old one: a refusal, and no loss.
+- An activation waits about 3 s for a dead founder, and 10 s and 30 µs a volume for one whose disk hangs. Otherwise it waits for the
+  slowest founder's first sync.
+- A founder that only the leader cannot hear holds it up until that link is mended, or that founder is stopped.

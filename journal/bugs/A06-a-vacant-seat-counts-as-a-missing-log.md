@@ -38,8 +38,15 @@ left-out ones in every run. It found nothing new.
 expected failure became `a_founder_that_never_wrote_is_no_missing_log_once_its_seat_is_vacated`. On real nodes the test is
 `a_disk_can_be_lost_after_a_founder_has_died_before_its_first_write`.
 
-A leader of 0.4, or one whose host skips the wait, still leaves that founder its vote. The proof above then applies, and
-`known_issue_a_founder_that_never_wrote_and_kept_its_vote_counts_as_a_lost_disk` shows the refusal.
+Up to 0.7 a leader's host could skip the wait, with a fast clock, and so leave that founder its vote. The proof above then applied.
 
 **A further attempt, on paper.** The activation could be refused as it is applied, unless every real founder has an entry of its own in the log. No leader's host could skip that. But it changes what an entry does, so it needs a new level,
 and a dead founder keeps its cell at level 4. The operator's tool could wait in the leader's place, but a hostile leader could then hold up every recovery beside one dead founder. Today it costs a refusal only after a further lost disk.
+
+**Fix in 0.8.** The wait has no time limit. A leader is an enclave, so its host can only bend its clock and cut its links, and neither now ends the wait: it proposes the activation only once each founder that votes
+has said that it has written. That needs no new level. The earlier worry, that a hostile leader could hold up a recovery, weighs nothing, since its host can already drop the request.
+
+The test is `the_leaders_host_cannot_skip_the_wait_with_a_fast_clock`, in `crates/cell/node-core/tests/cell/unwritten_founders.rs`. It loses a second disk, and recovers. It replaces the expected failure, which asked
+the plan to do what the proof rules out. A cell that an earlier release activated keeps such a founder until a node joins on its seat.
+
+**Cost.** While the leader cannot hear a founder that the others can, the cell is not activated. It used to be after 6 s. Mend that link, or stop that founder's node, whose seat is then vacated.

@@ -5,7 +5,6 @@
 //! whose log is known to be empty. That is as safe as any change of voters, whatever the founder has
 //! written or does later. It takes a majority's word, so no leader's host can drop a sound founder.
 
-use crate::failing_voters::SPARE_AFTER;
 use crate::failure_detector::FailureDetector;
 use crate::newcomers::time_to_catch_up;
 use crate::state::{Change, FIRST_INDEX, Peer, State};
@@ -38,15 +37,15 @@ impl UnwrittenFounders {
         }
     }
 
-    /// How long ago the founder's time ran out. One that is heard may be fetching a large state.
-    fn overdue_by(
+    /// Whether the founder's time has run out. One that is heard may be fetching a large state.
+    fn is_overdue(
         &self,
         founder: MemberId,
         state: &State,
         failure_detector: &FailureDetector,
-    ) -> Option<Duration> {
+    ) -> bool {
         let allowed = failure_detector.heartbeat(founder).map(|_| time_to_catch_up(state));
-        failure_detector.now().checked_sub(self.opened? + allowed.unwrap_or_default())
+        self.opened.is_some_and(|at| failure_detector.now() >= at + allowed.unwrap_or_default())
     }
 
     /// The next step in vacating the seat of a founder that a majority `has_lost`.
@@ -61,7 +60,7 @@ impl UnwrittenFounders {
         let is_due = |&it: &MemberId| {
             membership.voters.contains(&it)
                 && has_lost(it)
-                && self.overdue_by(it, state, failure_detector).is_some()
+                && self.is_overdue(it, state, failure_detector)
         };
         let founder = self.founders.iter().copied().find(is_due).filter(|_| !state.is_active())?;
         let seat = membership.members[&founder].seat;
@@ -73,12 +72,8 @@ impl UnwrittenFounders {
         Some(Change::EnterJoint(others.chain([vacant]).collect()))
     }
 
-    /// Whether the activation must wait. A founder that the others never give up has written, though
-    /// we do not hear it.
-    pub fn are_awaited(&self, state: &State, failure_detector: &FailureDetector) -> bool {
-        self.founders.iter().any(|&founder| {
-            state.membership.is_swapping()
-                || self.overdue_by(founder, state, failure_detector) < Some(2 * SPARE_AFTER)
-        })
+    /// Whether the activation must wait. No time ends that, since our clock and links are our host's.
+    pub fn are_awaited(&self) -> bool {
+        !self.founders.is_empty()
     }
 }

@@ -338,12 +338,6 @@ fn a_founder_that_never_wrote_is_no_missing_log_once_its_seat_is_vacated() {
 }
 
 #[test]
-#[should_panic(expected = "TooFewLogs([1, 2])")]
-fn known_issue_a_founder_that_never_wrote_and_kept_its_vote_counts_as_a_lost_disk() {
-    plan_beside_an_unwritten_founder(None).unwrap();
-}
-
-#[test]
 fn the_reports_of_a_majority_that_is_no_quorum_settle_nothing() {
     let Ruin { old, mut directory, .. } = Ruin::new();
     let mut report = HolderRecord::default();

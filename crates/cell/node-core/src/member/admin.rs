@@ -84,9 +84,7 @@ impl<T> Member<T> {
                 let why = "the cell cannot do that yet; upgrade every node, spares too";
                 return Some(AdminReply::Refused(why.into()));
             }
-            Ok((Body::Activate(_), _))
-                if self.unwritten_founders.are_awaited(self.state(), failure_detector) =>
-            {
+            Ok((Body::Activate(_), _)) if self.unwritten_founders.are_awaited() => {
                 return Some(AdminReply::NotLeader);
             }
             Ok((Body::Order(vetted), PendingReply::OrderReceipt { subject, .. }))

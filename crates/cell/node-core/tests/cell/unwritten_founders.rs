@@ -86,8 +86,10 @@ fn the_leaders_host_cannot_drop_a_founder_by_not_hearing_it() {
     let unheard = seat(&mut cell, others[0]);
     let leaders = seat(&mut cell, first);
     cell.held.insert((unheard, leaders), Default::default());
-    activate(&mut cell);
     cell.run(15_000);
+    assert!(voters(&cell).contains(&others[0]));
+    cell.held.clear();
+    activate(&mut cell);
     assert!(voters(&cell).contains(&others[0]));
 }
 
@@ -101,13 +103,27 @@ fn a_joiner_takes_the_vacated_seat() {
     assert!(voters(&cell).contains(&joiner) && cell.view().healthy);
 }
 
+#[test]
+fn the_leaders_host_cannot_skip_the_wait_with_a_fast_clock() {
+    let (mut cell, others) = opening(3);
+    cell.wipe_disks_of(&others[..1]);
+    cell.kill(others[0]);
+    let first = cell.charter().body.bootstrap_node;
+    cell.node(first).clock_rate = 4;
+    activate(&mut cell);
+    assert!(!voters(&cell).contains(&others[0]));
+
+    let (owner, record) = cell.written_volume("a");
+    cell.wipe_disks_of(&[first]);
+    cell.recover(&[0, 1, 2]).unwrap();
+    assert_eq!(cell.record(owner, Command::Head).digest, record.digest);
+}
+
 /// It may come back, and a cell that serves may then need its vote.
 #[test]
-fn a_founder_that_the_activation_has_stopped_waiting_for_is_never_vacated() {
+fn a_founder_that_dies_after_the_activation_is_never_vacated() {
     let (mut cell, others) = opening(5);
     let first = cell.charter().body.bootstrap_node;
-    let way = (cell.node(others[0]).seat, cell.node(first).seat);
-    cell.held.insert(way, Default::default());
     activate(&mut cell);
     cell.kill(others[0]);
     cell.run(15_000);
