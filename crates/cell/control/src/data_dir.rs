@@ -54,10 +54,6 @@ fn has_abandoned_files(dir: &Dir) -> io::Result<bool> {
     Ok(dir.list()?.iter().filter(|name| name.ends_with(STARTING)).count() > 1)
 }
 
-pub fn may_have_log(dir: &Dir) -> bool {
-    dir.list().map_or(true, |names| names.iter().any(|name| name.ends_with(CHECKPOINT)))
-}
-
 /// The bytes that are left on the disk that holds `dir`.
 pub fn free(dir: &Dir) -> io::Result<u64> {
     let disk = fstatvfs(dir)?;

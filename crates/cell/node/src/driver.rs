@@ -230,7 +230,9 @@ impl CoreLoop {
             Output::Compact(checkpoint) => self.disk.compact(checkpoint),
             Output::StoreRecords(update) => self.disk.store_records(update),
             Output::Task(task) => self.start_task(task),
-            Output::ForgetPredecessors => self.disk.forget_predecessors(),
+            Output::ForgetPredecessors => {
+                self.disk.forget_predecessors(self.node.sources_of_a_partial_plan())
+            }
             Output::ForgetLaunches { except } => self.disk.forget_launches(except),
             Output::Events { events, reported_here } => {
                 if reported_here {

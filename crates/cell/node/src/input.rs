@@ -79,8 +79,6 @@ pub enum DiskEvent {
     },
     /// The node has the directory that the path led to at that change.
     Followed(PathChange),
-    /// The seat has left a directory that may hold a log, or is about to.
-    LeftALog,
 }
 
 /// What the threads that deal with the keeper tell the core. All that is said of one link comes

@@ -23,6 +23,13 @@ impl<T> Node<T> {
         self.stage.cell().map_or((0, 0), |(_, state)| (state.term, state.index))
     }
 
+    /// The members whose logs made this identity, if its plan did without some voter's log.
+    pub fn sources_of_a_partial_plan(&self) -> Option<Vec<MemberId>> {
+        let plan =
+            self.stage.cell()?.0.body.recovery.as_ref().filter(|it| !it.missing.is_empty())?;
+        Some(plan.found.iter().map(|(_, log)| log.member).collect())
+    }
+
     /// The voters, spares and joiners as of that entry.
     pub fn members(&self) -> impl Iterator<Item = MemberId> {
         self.stage

@@ -89,9 +89,6 @@ impl Caretaker {
         let (change, dir) = (*change, Dir::from_fd(handed.try_clone()?)?);
         if !dir.is(&self.dir) {
             self.lock.move_to(&dir)?;
-            if data_dir::may_have_log(&self.dir) {
-                self.core.post(Input::Disk(DiskEvent::LeftALog));
-            }
         }
         // The log checks its directory by name, so a new name is a move too.
         if !dir.is_named_as(&self.dir) {

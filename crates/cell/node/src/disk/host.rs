@@ -53,7 +53,6 @@ fn follow(
             (Instruction::LaunchesSecond, []) => {}
             (Instruction::LeftDirectory(_), []) => {
                 let ((), [_lender]) = channel::receive(io::stdin())?;
-                core.post(Input::Disk(DiskEvent::LeftALog));
             }
             (Instruction::PathLeadsElsewhere, []) => _ = note_change(),
             (Instruction::ChangeDirectory | Instruction::ChangeDirectoryOf0_4, []) => {

@@ -15,7 +15,6 @@ use crate::log::{
 };
 use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;
-use crate::parking::ParkedDir;
 use crate::stopping::OpenLog;
 use caretaker::{Caretaker, Chore};
 use data_path::DataPath;
@@ -55,8 +54,6 @@ pub struct NodeDisk {
     path: DataPath,
     /// Where a parked member's log was last read, until this launch has a log.
     parked_in: Option<Dir>,
-    /// As in [`ParkedDir`].
-    has_left_a_log: bool,
     marker: SeatMarker,
     member: MemberId,
     /// Until the log's thread takes it.
@@ -121,7 +118,6 @@ impl NodeDisk {
             dir,
             parked_in: None,
             path: DataPath::default(),
-            has_left_a_log: false,
             marker,
             member: me.key.member_id(),
             after_sync: Some(after_sync),
@@ -147,9 +143,8 @@ impl NodeDisk {
         })
     }
 
-    pub fn dir_for_parked_log(&mut self) -> ParkedDir {
-        let dir = self.parked_in.insert(self.dir.clone()).clone();
-        ParkedDir { dir, has_left_a_log: self.has_left_a_log }
+    pub fn dir_for_parked_log(&mut self) -> Dir {
+        self.parked_in.insert(self.dir.clone()).clone()
     }
 
     pub fn has_log(&self) -> bool {
@@ -241,11 +236,13 @@ impl NodeDisk {
         }
     }
 
-    /// Another identity may yet need its logs for a recovery of its own, so those stay.
-    pub fn forget_predecessors(&self) {
+    /// Another identity may yet need its logs for a recovery of its own, so those stay. So does a log that
+    /// a partial plan has not `read`, which is the only evidence of any writes that the plan lost.
+    pub fn forget_predecessors(&self, read: Option<Vec<MemberId>>) {
         let (cell, me) = (self.cell(), self.member);
         self.ask(Chore::Delete(Box::new(move |file| {
-            cell.continues(file.cell) && file.member != me
+            let is_unread = read.as_ref().is_some_and(|read| !read.contains(&file.member));
+            cell.continues(file.cell) && file.member != me && !(is_unread && file.cell != cell)
         })));
         tell_host(JOINED);
     }
@@ -281,7 +278,6 @@ impl NodeDisk {
             DiskEvent::Failed(error) => self.failure = Some(error),
             DiskEvent::WantsCheckpoint => node.rewrite_log(),
             DiskEvent::Working => self.failure = None,
-            DiskEvent::LeftALog => self.has_left_a_log = true,
             DiskEvent::PathChanged(change) => self.path.note_change(change),
             DiskEvent::Moved { to } => {
                 (self.dir, self.is_moving) = (to, true);

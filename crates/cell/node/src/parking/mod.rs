@@ -8,4 +8,4 @@
 pub mod keeper;
 mod node_side;
 
-pub use node_side::{KeeperListener, KeeperSide, ParkedDir};
+pub use node_side::{KeeperListener, KeeperSide};

@@ -17,16 +17,6 @@ use tallyguard_node_core::{LogRecord, Node, ResumableLog};
 use tallyguard_protocol::parking::{Parked, ToKeeper};
 use tallyguard_protocol::token::Credentials;
 
-/// Release 0.6 made this file in a directory that a waiting launch was given in place of another.
-const LIST_OF_0_6: &str = "left-directories";
-
-/// Where a launch looks for a parked member's log.
-pub struct ParkedDir {
-    pub dir: Dir,
-    /// The seat is known to have left another directory with a log, so this may be a copy of that.
-    pub has_left_a_log: bool,
-}
-
 /// Listens to one keeper at a time, and passes on all that it says.
 pub struct KeeperListener {
     credentials: Arc<Credentials>,
@@ -117,7 +107,7 @@ impl KeeperSide {
         self.link.iter().for_each(|link| drop(link.send(message)));
     }
 
-    pub fn read_log(&mut self, parked: Parked, dir: ParkedDir, keys: LogKeys) {
+    pub fn read_log(&mut self, parked: Parked, dir: Dir, keys: LogKeys) {
         let core = self.core.clone();
         let tell = move |log| tell(&core, KeeperEvent::LogRead(parked, log));
         let (tell_later, checkpoint) = (tell.clone(), self.checkpoint.take());
@@ -130,24 +120,31 @@ impl KeeperSide {
 
 fn replay(
     Parked { member, log, .. }: Parked,
-    place: &ParkedDir,
+    dir: &Dir,
     keys: &LogKeys,
     checkpoint: Option<OpenedCheckpoint<LogRecord>>,
 ) -> Option<Box<ResumableLog>> {
     let started = Instant::now();
-    let read =
-        read_vouched_with(&place.dir, keys, log, checkpoint, |all| ResumableLog::replay(all));
+    let read = read_vouched_with(dir, keys, log, checkpoint, |all| ResumableLog::replay(all));
     let why = match read {
-        Ok(Some(log)) => match place.is_home(keys, &log) {
-            Ok(true) => {
+        Ok(Some(log)) => match home::find(dir, &keys.home()) {
+            Ok(HomeFile::Here) => {
                 let seconds = started.elapsed().as_secs_f64();
                 tracing::info!(%member, seconds, "the disk holds just what the parked member left");
                 return Some(Box::new(log));
             }
-            Ok(false) => "it has only a copy, and the old disk would pass for the member's in a \
+            Ok(HomeFile::Missing) => {
+                "it has only a copy, or a log of release 0.6, which looks the \
+                same. If this is the original, or that is emptied or gone for good, run \
+                `tallyguard node --adopt-copy`"
+                    .into()
+            }
+            Ok(HomeFile::Renumbered | HomeFile::Elsewhere) => {
+                "it has only a copy, and the old disk would pass for the member's in a \
                 recovery. Put that disk back. Or, once it is emptied or gone for good, run \
                 `tallyguard node --adopt-copy`"
-                .into(),
+                    .into()
+            }
             Err(why) => format!("cannot read its `.home` file: {why}"),
         },
         Ok(None) => "this release cannot replay it".into(),
@@ -155,18 +152,4 @@ fn replay(
     };
     tracing::error!(%member, why, "cannot resume the parked member, since this disk lacks its log");
     None
-}
-
-impl ParkedDir {
-    fn is_home(&self, keys: &LogKeys, log: &ResumableLog) -> io::Result<bool> {
-        Ok(match home::find(&self.dir, &keys.home())? {
-            HomeFile::Here => true,
-            HomeFile::Renumbered | HomeFile::Elsewhere => false,
-            HomeFile::Missing => {
-                log.is_readable_at(home::FIRST_LEVEL - 1)
-                    && !self.has_left_a_log
-                    && self.dir.open_if_regular(LIST_OF_0_6)?.is_none()
-            }
-        })
-    }
 }

@@ -1,11 +1,11 @@
 //! Members that release 0.6 parked, whose logs do not name their directories.
 
 use super::running::{
-    assert_old_programs_kept, await_level, binary_of, install, keep_both_releases, level, old_kv,
-    old_load, recover_with, rehearse,
+    assert_old_programs_kept, await_level, binary_of, install, keep_both_releases, old_load,
+    recover_with, rehearse,
 };
 use crate::support::rehearsal::Rehearsal;
-use crate::support::{Program, Written, eventually};
+use crate::support::{Written, eventually};
 use std::path::Path;
 use tallyguard_node_core::LEVEL;
 
@@ -19,7 +19,13 @@ fn park_all(operator: &mut Rehearsal) {
 
 fn upgrade_all(operator: &mut Rehearsal) {
     (1..=3).for_each(|seat| install(operator, seat, "today"));
-    operator.shell("for n in 1 2 3; do start node-$n node; done; tallyguard status --wait");
+    operator.shell(
+        "for n in 1 2 3; do
+          tallyguard node --adopt-copy --yes --mesh node-$n/mesh --machine node-$n
+          start node-$n node
+        done
+        tallyguard status --wait",
+    );
     await_level(operator, 0, LEVEL);
 }
 
@@ -35,7 +41,7 @@ fn parked_by(release: &Path) -> (Rehearsal, Vec<Written>) {
 }
 
 #[test]
-fn members_that_0_6_parked_resume_in_their_directories_with_no_command() {
+fn members_that_0_6_parked_resume_once_their_logs_are_adopted() {
     let Some(release) = binary_of("0.6") else { return };
     let (mut operator, written) = parked_by(&release);
     upgrade_all(&mut operator);
@@ -56,13 +62,17 @@ fn give_a_waiting_launch_a_copy(operator: &mut Rehearsal) {
 
 fn adopt_once_it_is_refused(operator: &mut Rehearsal) {
     operator.shell("start node-1 node; start node-2 node");
-    eventually("it refuses the copy", || {
-        operator.status()["nodes"][0]["note"].to_string().contains("--adopt-copy").then_some(())
-    });
+    await_refusal(operator);
     operator.shell(
         "rm -r old
         tallyguard node --adopt-copy --yes --mesh node-1/mesh --machine node-1",
     );
+}
+
+fn await_refusal(operator: &mut Rehearsal) {
+    eventually("it refuses the copy", || {
+        operator.status()["nodes"][0]["note"].to_string().contains("--adopt-copy").then_some(())
+    });
 }
 
 #[test]
@@ -93,24 +103,24 @@ fn under_a_supervisor_of_0_6_a_node_waits_for_its_copy_to_be_adopted_and_can_cha
 const REPLACE_WITH_A_COPY: &str = "mv node-1/data old; cp -a old node-1/data";
 
 #[test]
-fn limit_a_copy_of_a_log_of_0_6_resumes_and_a_recovery_from_the_original_loses_writes() {
+fn a_copy_of_a_log_of_0_6_acks_nothing_so_a_recovery_from_the_original_loses_nothing() {
     let Some(release) = binary_of("0.6") else { return };
-    let (mut operator, _) = parked_by(&release);
-    let kv = |operator: &Rehearsal| Program::start(&mut old_kv(operator, &release, "account-1"));
+    let (mut operator, written) = parked_by(&release);
     operator.shell(REPLACE_WITH_A_COPY);
     (1..=3).for_each(|seat| install(&mut operator, seat, "today"));
-    operator.shell("cp -a host-1/account-1 backup; start node-1 node; start node-2 node");
-    eventually("the cell serves", || level(&mut operator, 0));
-    kv(&operator).booted().put("balance", "0");
+    operator.shell(
+        "tallyguard node --adopt-copy --yes --mesh node-2/mesh --machine node-2
+        start node-1 node; start node-2 node",
+    );
+    await_refusal(&mut operator);
+    assert_eq!(operator.status()["cells"][0]["open"], false);
 
     operator.shell(
         "for n in 1 2 3; do stop node-$n node; stop node-$n keeper; done
         mv node-1/data copy; mv old node-1/data",
     );
     recover_with(&mut operator, "main", &[1, 3], "tallyguard recover plan --without 2");
-    kv(&operator).refused("mesh_behind", 5);
-    operator.shell("rm -r host-1/account-1; mv backup host-1/account-1");
-    assert_eq!(kv(&operator).booted().get("balance").unwrap(), "100");
+    assert_old_programs_kept(&operator, &release, &written);
 }
 
 #[test]

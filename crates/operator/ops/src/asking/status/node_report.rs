@@ -139,7 +139,7 @@ fn why_still_parked(parking: ParkingStatus, node: &NodeStatus) -> String {
         None if parking.lacks_log => {
             "cannot resume: its disk lacks the log that it parked with, or has only a copy; put \
              that disk back, or once it is emptied or gone for good, run `tallyguard node --adopt-copy` \
-             beside the copy".into()
+             beside the copy. A log of release 0.6 needs that even if it was never copied".into()
         }
         // Only the second launch knows more, and no tool can reach that.
         None if node.view.is_some() => {
