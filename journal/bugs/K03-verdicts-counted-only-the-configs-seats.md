@@ -1,6 +1,6 @@
 # `recover halt` and `status` counted only the config's seats
 
-Status: a stated limit (no fix exists)
+Status: fixed where a listed gateway reaches the cell; otherwise a stated limit
 Found by: a tester of the operator's tools
 
 **How it showed.** From a directory that lacked two voters, `recover halt` exited 0 while the cell acked writes. From one whose seats had all
@@ -35,3 +35,7 @@ It takes a config with none of the cell's seats, and removed nodes that were sta
 **The limit.** `CLOSED` now names the seats that it covers, and says that it holds only if the config lists every seat. One present seat in
 the config is enough for the cell to sign an answer. The threat model states the assumption. See [status verdicts](../status-verdicts.md).
 Its test is `limit_seats_that_no_node_in_reach_has_heard_of_are_overlooked`.
+
+**Fix in 0.8.** The proof looked only at the nodes. A gateway has the config by which programs reach the cell, so it knows the new seats. `status`, `recover halt` and each new plan
+now [ask the gateways](../signs-of-life.md), and that page also says why the holders do not note each seat. The tests are `seats_that_only_a_gateway_knows_of_keep_the_cell_from_being_called_closed`
+and `no_halt_succeeds_and_no_plan_is_made_while_a_gateway_reaches_the_cell`.

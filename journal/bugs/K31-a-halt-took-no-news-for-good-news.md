@@ -1,6 +1,6 @@
 # `recover halt` exited 0 when no node had shown it the seats
 
-Status: a stated limit (no fix exists if every node that answers was cut off before the seats were added)
+Status: fixed where a listed gateway reaches the cell, as [K03](K03-verdicts-counted-only-the-configs-seats.md) tells; otherwise a stated limit
 Found by: a tester of the operator's tools, who was trying the fix of [K03](K03-verdicts-counted-only-the-configs-seats.md)
 
 **How it showed.** The config lacked two seats that were a majority. The command exited 0, and the cell acked a write, in two cases. In one

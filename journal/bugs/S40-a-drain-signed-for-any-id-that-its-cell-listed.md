@@ -67,3 +67,15 @@ What remains misleads only the manifests that the outdated register signs, and t
 
 From release 0.7 a drain or a rebalance [exits 3 beside a silent cell](../request-ids.md#a-drain-asks-every-cell), unless `--unasked` names it. The tests are
 `no_volume_moves_while_the_cell_that_may_know_better_is_silent_or_takes_no_part`, and `limit_a_drain_believes_its_cell_against_one_that_is_unasked` for what remains.
+
+## Why the two flags stay
+
+**Leaving unmoved what the silent cell could have** moves nothing. A move is an order to the old cell alone, which any copy of the directory may have given. So the only witnesses are the old cell, which is the suspect, and the silent
+one. Every volume could be there, and the rule is the same as removing `--unasked`. Then no volume could leave a failing cell in a drain until an unrelated dead cell was recovered or given up, against P141.
+
+That would be worse than the bug, which gives the compromised cell no further program. The forged record misleads only manifests that are signed from the outdated register, and without the drain those would name the
+compromised cell itself. The redirects on which other manifests rely are never replaced, and no later drain or move meets the forged record unnoticed.
+
+**`--unregistered`** is for volumes whose names are lost. A cell keeps only hashes, so nothing else shows that an id was ever created, and without the flag such a cell could never be retired. Every cell must answer for
+each such id, even with `--unasked`, so it can only plant a record for a name that does not exist yet. That name is created in its own cell, and a later move onto the planted record stops.
+The test is `limit_a_drain_of_unregistered_volumes_believes_its_cell`.

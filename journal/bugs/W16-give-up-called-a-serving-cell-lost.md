@@ -18,6 +18,7 @@ Found by: the tester of volumes and several cells
 
 **Cost.** A host that falsely reports a majority holds the command up until its seat is taken out of the config.
 
-**Limit.** A cell that was recovered wholly onto machines which this config lacks cannot be seen. The operator's word that it is lost then stands.
+**A cell that was recovered wholly onto machines which this config lacks** could not be seen in 0.7. Now `--lost` [asks the gateways](../signs-of-life.md), through which that cell's programs reach it, and exits 3 if one says that it serves.
+The test is `nor_is_one_that_serves_on_seats_which_only_the_gateways_know`. If the config lists no gateway that reaches it, the operator's word still stands.
 
 **What its tester tried.** The first script passes. A dry run of `give-up --lost` still accepts a cell whose nodes were stopped cleanly beside their keepers; that was seen once and not followed up.

@@ -1,6 +1,6 @@
 # `status` said that a majority had restarted, beside parked voters
 
-Status: partly fixed
+Status: fixed, unless a firewall hides the keepers
 Found by: the tester of the fixes to nodes
 
 **How it showed.** Most voters were parked with no node running, and the other machines had rebooted. Release 0.5 has it, and our return to P187 brought it back.
@@ -13,5 +13,7 @@ Found by: the tester of the fixes to nodes
 
 **Cost.** The file stays if the cell grows again. `condition` is then `no_majority` in place of `majority_restarted` while two seats refuse connections.
 
-**What is left.** A mesh directory that lacks the file, as after an order by 0.5's tools, can still give `majority_restarted`. No node that answers knows better, and no recovery is named.
-`known_issue_nor_by_a_mesh_directory_that_missed_the_shrinking` is expected to fail.
+**A directory that lacks the file** still gave `majority_restarted` in 0.7, since no node that answers knows better. The keepers do, and now [show that they hold a member](../signs-of-life.md).
+Beside such a seat `status` allows for the smallest majority, and says to start the parked seats' nodes. The expected failure became `nor_by_a_mesh_directory_that_missed_the_shrinking`.
+
+Always allowing for the smallest majority had been tried in 0.6, and hid a real restart of three voters beside two dead ones ([F81](F81-status-misses-a-restarted-majority.md)).

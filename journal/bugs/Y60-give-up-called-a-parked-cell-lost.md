@@ -1,6 +1,6 @@
 # `cell give-up --lost` accepted a cell whose voters were all parked
 
-Status: fixed, where a node of the cell runs
+Status: fixed, unless a firewall hides the keepers
 Found by: a tester's lead, which the fixer of cells then showed on real processes
 
 **How it showed.** All three nodes waited for their disks, and `status` showed each as `parked`. The command exited 0. Once the disks were back, the cell resumed, outside the mesh directory.
@@ -14,9 +14,10 @@ No volume forks by that, since a lost cell's volumes are never served elsewhere.
 
 **Cost.** To give up a cell with a parked minority, the operator first stops those nodes.
 
-**Limit.** A keeper has no port. So a cell whose nodes are all stopped looks like a dead one, as does a cell behind a firewall, and `--lost` rests on the operator's word.
-The command's question now says that stopped nodes are parked. Refusing wherever a connection is refused was rejected, since no dead cell on live machines could then be given up.
+**What 0.7 left.** A keeper had no port. So a cell whose nodes were all stopped looked like a dead one, as does a cell behind a firewall, and `--lost` rested on the operator's word.
+Refusing wherever a connection is refused was rejected, since no dead cell on live machines could then be given up.
 
 **What the tester of that work tried, before any later mending.** `--lost` refused a cell with three parked voters, and one with a single parked voter and two stopped nodes. That held with nodes of 0.5 too.
 
-**Test of that limit.** `known_issue_a_parked_cell_whose_nodes_are_all_stopped_is_not_lost`.
+**Fix in 0.8.** While a keeper holds a member, its host [says so on the seat's client address](../signs-of-life.md), over UDP. `--lost` asks each seat whose node does not answer.
+The expected failure became `a_parked_cell_whose_nodes_are_all_stopped_is_not_lost`. A keeper of 0.7 gives no such sign until it is restarted.

@@ -18,7 +18,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
-    let ((_, job), mut signals) = (args.seat.job(None)?, Signals::new([SIGINT, SIGTERM])?);
+    let ((_, job), mut signals) = (args.seat.job()?, Signals::new([SIGINT, SIGTERM])?);
     let mut unannounced = Some((job.cell.clone(), job.seat));
     let keeper = KeeperSupervisor::start(job, end_file::store, move |state| {
         let Some(KeeperState { parked, .. }) = state else { return };

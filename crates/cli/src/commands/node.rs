@@ -35,9 +35,6 @@ pub struct Args {
     /// What the first launch is for. Later ones join, but a recovery node whose disk changes reads it again.
     #[arg(long, value_enum, default_value = "join", env = "TALLYGUARD_START")]
     start: StartArg,
-    /// Listen on this address, and not on the one that others dial.
-    #[arg(long, value_name = "IP", env = "TALLYGUARD_BIND")]
-    bind: Option<IpAddr>,
     /// Start no node, but let the copy of a log in the data directory count as the original, for a
     /// parked member or a recovery. It must have been made after its node stopped. First empty the old
     /// directory, unless its disk is gone for good.
@@ -59,7 +56,7 @@ enum StartArg {
 }
 
 pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
-    let ((mesh, job), start) = (args.seat.job(args.bind)?, args.start);
+    let ((mesh, job), start) = (args.seat.job()?, args.start);
     if args.adopt_copy {
         return adopt_copy(&job.data_dir, Confirm { yes: args.yes }, output);
     }
@@ -96,7 +93,8 @@ fn adopt_copy(data_dir: &Path, confirm: Confirm, output: OutputMode) -> anyhow::
             "The copy in {path:?} will count as the original, and a node may ack writes there that \
              the old directory lacks. A recovery that took an outdated log for whole could lose \
              acked writes. Go on only if the copy was made after its node had stopped, and the old \
-             directory has been emptied, or its disk is gone for good."
+             directory has been emptied, or its disk is gone for good. A log of release 0.6 counts as \
+             a copy, and is safe to adopt if it has never left this directory."
         );
         confirm.ask(&meaning, "adopt")?;
         copies.adopt()?;
@@ -188,12 +186,15 @@ pub struct SeatArgs {
     /// The directory for the sealed logs, which no other node may share. Its parent must exist.
     #[arg(long, value_name = "DIR", env = "TALLYGUARD_DATA_DIR")]
     data_dir: Option<PathBuf>,
+    /// Listen on this address, and not on the one that others dial.
+    #[arg(long, value_name = "IP", env = "TALLYGUARD_BIND")]
+    bind: Option<IpAddr>,
     #[command(flatten)]
     files: NodeFilesArg,
 }
 
 impl SeatArgs {
-    pub fn job(self, bind: Option<IpAddr>) -> anyhow::Result<(MeshDir, NodeJob)> {
+    pub fn job(self) -> anyhow::Result<(MeshDir, NodeJob)> {
         let mesh = self.cell.mesh.open()?;
         let machine = mesh.this_machine(self.machine.machine)?;
         let (cell, seat) = mesh.seat_on(&machine, self.cell.name().as_deref())?;
@@ -208,7 +209,7 @@ impl SeatArgs {
             manifest: self.files.manifest(&mesh).unwrap_or_else(|| cell.node_manifest_path()),
             cell: cell.name,
             data_dir,
-            ports: Ports::Configured(bind.or(config.bind)),
+            ports: Ports::Configured(self.bind.or(config.bind)),
             detours: Default::default(),
             log: None,
         };

@@ -293,7 +293,7 @@ fn check_give_up(
         giving_up::check_may_be_lost(mesh, cell, timeout)?;
         format!(
             "Every volume in cell {name} is LOST for good, and the cell must never be recovered. \
-             Nodes that were only stopped are parked, and would resume if they were started."
+             A firewall can hide a cell that serves, or whose stopped nodes would resume."
         )
     } else {
         let departed = Departed::from(mesh, cell, timeout)?;

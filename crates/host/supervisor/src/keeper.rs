@@ -2,6 +2,7 @@
 
 use crate::keeper_socket::{KeeperSockets, check_user};
 use crate::node::NodeJob;
+use crate::parked_sign::ParkedSign;
 use crate::supervisor::STOP_GRACE;
 use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags, poll};
@@ -60,6 +61,7 @@ struct KeeperHost<F> {
     show: F,
     /// The names of the end files that have reached the disk.
     stored: BTreeSet<String>,
+    parked_sign: Option<ParkedSign>,
 }
 
 struct KeeperLaunch {
@@ -94,6 +96,7 @@ impl KeeperSupervisor {
             stop: its_stop,
             show,
             stored: [].into(),
+            parked_sign: None,
         };
         Ok(Self { stop, thread: Some(thread::Builder::new().spawn(move || host.run())?) })
     }
@@ -120,6 +123,7 @@ impl<F: FnMut(Option<KeeperState>)> KeeperHost<F> {
         let mut last_problem = String::new();
         loop {
             let outcome = self.launch().and_then(|keeper| self.attend(&keeper));
+            self.parked_sign = None;
             (self.show)(None);
             let Err(problem) = outcome.map_err(|error| format!("{error:#}")) else { return };
             if problem != last_problem {
@@ -214,6 +218,9 @@ impl<F: FnMut(Option<KeeperState>)> KeeperHost<F> {
         match channel::receive(&keeper.stdin)? {
             (KeeperReport::Ended(files), []) => Ok(Some(files)),
             (KeeperReport::Holds(parked), []) => {
+                let sign = self.parked_sign.take();
+                self.parked_sign = (!parked.is_empty())
+                    .then(|| sign.unwrap_or_else(|| ParkedSign::put_up(&self.job)));
                 (self.show)(Some(KeeperState { pid: keeper.enclave.pid(), parked }));
                 Ok(None)
             }

@@ -11,6 +11,7 @@ mod left_under_0_4;
 mod names;
 pub mod node;
 mod node_input;
+mod parked_sign;
 mod path_watch;
 mod restart;
 pub mod seeding;

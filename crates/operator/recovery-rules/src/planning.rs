@@ -28,6 +28,8 @@ pub struct PlanOptions {
     pub accept_damage: bool,
     /// The machines whose revocations the operator withdrew, and still trusts.
     pub cleared: BTreeSet<MachineTag>,
+    /// What other cells enforce beyond the plan was never meant for this one.
+    pub other_cells_differ: bool,
     /// Successors that no holder has confirmed, so that a waiver need not go on from them.
     pub abandon: Vec<CellId>,
     /// A successor to go on from, though it may lack acked writes.

@@ -81,8 +81,9 @@ enum Verb {
 
 pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     if !matches!(args.verb, None | Some(Verb::Plan { .. })) && args.plan != PlanArgs::default() {
-        let why = "--without, --waiver, --accept-damage, --revocation-withdrawn, --go-on-from and \
-                   --abandon shape a plan, so only `recover` by itself and `recover plan` take them";
+        let why = "--without, --waiver, --accept-damage, --revocation-withdrawn, --go-on-from, \
+                   --other-cells-differ and --abandon shape a plan, so only `recover` by itself and \
+                   `recover plan` take them";
         return Err(Failure::usage(why).into());
     }
     if args.cannot_resume && !matches!(args.verb, None | Some(Verb::Halt { .. })) {

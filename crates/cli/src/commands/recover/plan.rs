@@ -40,6 +40,12 @@ pub struct PlanArgs {
     /// The roots are told.
     #[arg(long, value_name = "SEAT")]
     pub revocation_withdrawn: Vec<SeatId>,
+    // Gains a plan beside a cell that reports floors of its own; nothing to measure. Off, since the
+    // successor could serve a revoked machine. Turn it on when the orders that `recover` lists were
+    // never meant for this cell. See journal/bugs/K104-a-revocation-missed-a-cell-that-old-tools-moved-to.md.
+    /// Do without the floors and revocations that only other cells report.
+    #[arg(long)]
+    pub other_cells_differ: bool,
     // These two gain a plan where `recover` would stop; nothing to measure. Off, since the wrong one
     // loses acked writes. Turn one on when `recover` asks. See journal/late-logs.md.
     /// Go on from this successor, though old logs may hold acked writes that it lacks.
@@ -59,6 +65,7 @@ impl PlanArgs {
             waiver: self.waiver || other.waiver,
             accept_damage: self.accept_damage || other.accept_damage,
             revocation_withdrawn: [self.revocation_withdrawn, other.revocation_withdrawn].concat(),
+            other_cells_differ: self.other_cells_differ || other.other_cells_differ,
             go_on_from: self.go_on_from.or(other.go_on_from),
             abandon: [self.abandon, other.abandon].concat(),
         }
@@ -81,6 +88,7 @@ impl PlanArgs {
     pub fn options(&self, mesh: &MeshDir, cell: &Cell) -> anyhow::Result<PlanOptions> {
         let mut options = planning::options(mesh, cell, &self.without, self.waiver)?;
         options.accept_damage = self.accept_damage;
+        options.other_cells_differ = self.other_cells_differ;
         (options.go_on_from, options.abandon) =
             (self.successor_to_take(cell)?, self.abandon.clone());
         for &seat in &self.revocation_withdrawn {

@@ -176,8 +176,7 @@ fn a_cell_that_has_shrunk_is_not_said_to_have_restarted_beside_parked_voters() {
 }
 
 #[test]
-#[should_panic(expected = "two voters of three are parked")]
-fn known_issue_nor_by_a_mesh_directory_that_missed_the_shrinking() {
+fn nor_by_a_mesh_directory_that_missed_the_shrinking() {
     shrink_and_park_most_voters(|mesh| {
         std::fs::remove_file(mesh.local.dir().cells()[0].dir.join("shrunk")).unwrap()
     });

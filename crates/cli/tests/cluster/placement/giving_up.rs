@@ -2,9 +2,9 @@
 
 use super::ThreeCells;
 use crate::middleman::Middleman;
-use crate::support::{Process, TIMEOUT, eventually};
+use crate::support::{Local, Process, TIMEOUT, eventually};
 use tallyguard_control::admin_client::ask;
-use tallyguard_dev::LocalNode;
+use tallyguard_dev::{CellPlan, LocalNode};
 use tallyguard_ops::asking::leader::Leader;
 use tallyguard_protocol::admin::AdminRequest;
 
@@ -141,16 +141,40 @@ fn no_restore_passes_over_a_cell_that_was_given_up() {
 }
 
 #[test]
-#[should_panic = "a parked cell was given up"]
-fn known_issue_a_parked_cell_whose_nodes_are_all_stopped_is_not_lost() {
+fn a_parked_cell_whose_nodes_are_all_stopped_is_not_lost() {
     let cells = ThreeCells::start();
     eventually("each seat has its keeper", || {
         let status = cells.run("status --cell main --json --timeout 2").json();
         status["nodes"].as_array()?.iter().all(|node| node["has_keeper"] == true).then_some(())
     });
     cells.nodes(0).for_each(|node| node.stop().unwrap());
-    let code = cells.run("cell give-up --cell main --lost --yes").code;
-    assert_ne!(code, Some(0), "a parked cell was given up");
+    let give_up = "cell give-up --cell main --lost --yes";
+    cells.run(give_up).fails(3, "seats [0, 1, 2] may be parked");
+    cells.nodes(0).for_each(|node| drop(node.take_keeper()));
+    cells.run(give_up).ok();
+}
+
+/// `main` serves, but not where the config says.
+fn with_wrong_addresses(cells: ThreeCells) -> ThreeCells {
+    let path = cells.0.dir.join("tallyguard.toml");
+    let mut config = std::fs::read_to_string(&path).unwrap();
+    for (seat, port) in cells.0.local.dir().cells()[0].seats.iter().zip(1..) {
+        config = config.replace(&format!("\"{}\"", seat.client), &format!("\"127.0.0.1:{port}\""));
+    }
+    std::fs::write(&path, config).unwrap();
+    cells
+}
+
+#[test]
+fn nor_is_one_that_serves_on_seats_which_only_the_gateways_know() {
+    let cells = with_wrong_addresses(ThreeCells::start());
+    cells.run("cell give-up --cell main --lost --yes").fails(3, "says that cell main serves");
+}
+
+#[test]
+fn limit_a_cell_that_neither_the_config_nor_a_gateway_leads_to_passes_for_lost() {
+    let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 0); 3]);
+    with_wrong_addresses(ThreeCells(mesh)).run("cell give-up --cell main --lost --yes").ok();
 }
 
 #[test]

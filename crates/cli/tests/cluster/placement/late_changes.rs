@@ -107,6 +107,18 @@ fn limit_a_drain_believes_its_cell_against_one_that_is_unasked() {
     assert_eq!(cells.cell_of("v0"), "cell1");
 }
 
+/// To the copy, `main` is just like a compromised cell that lists the id of a name which it foresees.
+#[test]
+fn limit_a_drain_of_unregistered_volumes_believes_its_cell() {
+    let cells = ThreeCells::start();
+    cells.0.copy_to("copy");
+    cells.create("v", 1, "main");
+    let drain = "cell drain --cell main --to cell1 --mesh copy";
+    cells.run(drain).fails(2, "add --unregistered");
+    cells.run(&format!("{drain} --unregistered")).ok();
+    cells.await_live([0, 1, 0]);
+}
+
 #[test]
 fn the_register_does_not_vouch_for_a_cell_against_another() {
     let cells = with_a_disputed_volume();

@@ -4,14 +4,17 @@ use super::{load, three_nodes};
 use crate::middleman::Middleman;
 use crate::support::{Local, TIMEOUT, eventually};
 use std::fs;
+use std::io::Write;
+use std::net::TcpListener;
 use tallyguard_control::admin_client::ask;
 use tallyguard_dev::CellPlan;
 use tallyguard_ops::files::document::Document;
 use tallyguard_ops::files::keys::ForRoots;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::order::RootHalt;
 use tallyguard_protocol::status::Condition;
-use tallyguard_protocol::wire::Malformed;
+use tallyguard_protocol::wire::{self, Malformed};
 
 impl Local {
     fn sign_a_halt(&self) {
@@ -186,9 +189,10 @@ fn nodes_with_no_state_that_hear_of_a_leader_do_not_show_that_the_cell_has_stopp
 }
 
 /// Their nodes reach no member, so they answer just as after a power cut. Also returns the true config.
-fn with_only_removed_seats_listed() -> (Local, String) {
+fn with_only_removed_seats_listed(gateways: usize) -> (Local, String) {
     let mesh = Local::start(|it| {
         it.cells = vec![CellPlan::new(3, 3)];
+        it.gateways = gateways;
         // The new seats do not dial the old ones, as once those have left their configs.
         it.detour = Some(std::sync::Arc::new(|from, to, peer| match from >= 3 && to < 3 {
             true => ([127, 0, 0, 1], 1).into(),
@@ -218,8 +222,41 @@ fn with_only_removed_seats_listed() -> (Local, String) {
 }
 
 #[test]
+fn seats_that_only_a_gateway_knows_of_keep_the_cell_from_being_called_closed() {
+    let (mesh, _) = with_only_removed_seats_listed(1);
+    let says = "says that cell main serves";
+    let status = mesh.status_when("the gateway is heard", |it| {
+        it["cells"][0]["reason"].to_string().contains(says)
+    });
+    assert_eq!(status["cells"][0]["verdict"], "out_of_reach");
+}
+
+/// The gateway is played, and says just what one that reaches unlisted seats would.
+#[test]
+fn no_halt_succeeds_and_no_plan_is_made_while_a_gateway_reaches_the_cell() {
+    let mesh = three_nodes();
+    mesh.sign_a_halt();
+    let (mut hint, route) = (Vec::new(), mesh.cell().rules().unwrap().lineage().route());
+    let body = &wire::ENVELOPE.encode(&RoutingHint { answers_hellos: true, serves: true, term: 0 });
+    Envelope { kind: Kind::RoutingHint, route, tag: 0, body }.write(&mut hint);
+    let gateway = TcpListener::bind("127.0.0.1:0").unwrap();
+    let listed = format!("gateways = [\"{}\"", gateway.local_addr().unwrap());
+    std::thread::spawn(move || {
+        gateway.incoming().flatten().for_each(|mut it| _ = it.write_all(&hint))
+    });
+    let path = mesh.dir.join("tallyguard.toml");
+    let config = fs::read_to_string(&path).unwrap();
+    fs::write(&path, config.replace("gateways = [", &listed)).unwrap();
+
+    mesh.operator("recover halt halt.json").fails(3, "says that cell main serves");
+    mesh.plan().fails(3, "says that cell main serves");
+    fs::write(&path, config).unwrap();
+    mesh.plan().ok();
+}
+
+#[test]
 fn limit_seats_that_no_node_in_reach_has_heard_of_are_overlooked() {
-    let (mesh, _) = with_only_removed_seats_listed();
+    let (mesh, _) = with_only_removed_seats_listed(0);
     let status = mesh.status_when("the nodes answer", |it| {
         it["cells"][0]["reason"].to_string().contains("[0, 1, 2] started anew, with no state")
     });
@@ -231,7 +268,7 @@ fn limit_seats_that_no_node_in_reach_has_heard_of_are_overlooked() {
 
 #[test]
 fn a_cell_is_called_closed_only_on_the_condition_that_the_config_lists_every_seat() {
-    let (mesh, config) = with_only_removed_seats_listed();
+    let (mesh, config) = with_only_removed_seats_listed(0);
     let path = mesh.dir.join("tallyguard.toml");
     let status = mesh.status_when("the nodes answer", |it| it["cells"][0]["verdict"] == "closed");
     let cell = &status["cells"][0];

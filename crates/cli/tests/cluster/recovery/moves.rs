@@ -45,6 +45,22 @@ fn a_volume_that_leaves_after_a_recovery_uses_no_lost_counter_again() {
     assert_eq!([lost, mesh.volume().put("key", "new")].map(generation_of), [0, 1]);
 }
 
+#[test]
+fn limit_a_restored_move_lacks_the_writes_since_it() {
+    let mesh = with_a_volume_elsewhere();
+    let backup = copy_files(&mesh.scratch("v"), &mesh.scratch("backup"));
+    mesh.recover_from_old_logs(|| {
+        mesh.operator("order move --volume v --to main").ok();
+        mesh.volume().put("key", "lost")
+    });
+    mesh.operator(&format!("order resend --delivered --volume v --cell {OTHER} --to main --yes"))
+        .ok();
+
+    std::fs::remove_dir_all(mesh.scratch("v")).unwrap();
+    copy_files(&backup, &mesh.scratch("v"));
+    assert_eq!(mesh.volume().get("key").as_deref(), Some("value"));
+}
+
 /// Its logs may be older than the arrival of a volume, which had raised it to the other cell's generation.
 #[test]
 fn a_successor_has_a_generation_that_no_other_cell_can_have_passed_on() {

@@ -3,10 +3,12 @@
 pub mod attendance;
 pub(crate) mod copies_level;
 pub mod gaps;
+pub(crate) mod gateway_word;
 pub(crate) mod inquiry;
 pub mod latest;
 pub mod leader;
 pub mod listing;
+pub mod parked_sign;
 pub mod progress;
 pub mod recovery;
 pub(crate) mod seat_line;

@@ -1,6 +1,7 @@
 //! The addresses of a cell's seats. A name can take seconds to look up, so a command that asks many
 //! times looks them all up at once, and once.
 
+use super::parked_sign;
 use crate::files::config::SeatConfig;
 use crate::hearsay::Hearsay;
 use std::time::Duration;
@@ -38,6 +39,12 @@ impl SeatLine {
         } else if parking.is_missing() || status.keeper.is_some() {
             status.keeper.get_or_insert_default().is_silent = true;
         }
+    }
+
+    /// For a seat whose node does not answer.
+    pub fn shows_a_parked_member(&self, timeout: Duration) -> bool {
+        let is_shown = |address| parked_sign::is_shown_at(address, timeout).unwrap_or(false);
+        self.0.addresses().is_ok_and(|addresses| addresses.into_iter().any(is_shown))
     }
 
     /// Waits for the first lookup, and then at most `timeout` for the reply.

@@ -5,7 +5,7 @@
 
 use crate::asking::standing::{CellStanding, LifeSigns};
 use crate::asking::whereabouts::SignedRows;
-use crate::asking::{gaps, recovery};
+use crate::asking::{gaps, gateway_word, recovery};
 use crate::cell::{Cell, RULES};
 use crate::files::document::{
     Document, create_dir, exists, list, read_text, replace_file, sync_dir,
@@ -185,7 +185,7 @@ pub fn check_may_be_lost(mesh: &MeshDir, cell: &Cell, timeout: Duration) -> Resu
         // One is enough, since a seat whose node is down may be parked too.
         CellStanding::Unknown(LifeSigns::None, _) => match recovery::seats_that_may_be_parked(cell)
         {
-            seats if seats.is_empty() => Ok(()),
+            seats if seats.is_empty() => gateway_word::check_none_reaches(cell),
             seats => Err(unavailable!(
                 "cell {name} may not be lost, since seats {seats:?} may be parked. To resume it, \
                  start every node, mend what `tallyguard status` names, and restart no keeper. If \

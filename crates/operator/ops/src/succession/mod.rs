@@ -1,5 +1,6 @@
 //! Founding and recovering a cell, and the root holders' part in both.
 
+mod foreign_floors;
 pub mod founding;
 pub mod holder;
 pub mod install;

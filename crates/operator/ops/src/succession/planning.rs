@@ -1,16 +1,16 @@
 //! Drafting a plan: finding the identity to recover, and weighing the logs on offer.
 
-use crate::asking::latest;
+use crate::asking::{gateway_word, latest};
 use crate::cell::Cell;
 use crate::files::document::Document;
 use crate::records::{directory, floor_records};
 use crate::succession::founding::enrolled_seat;
-use crate::succession::lost_orders;
 use crate::succession::offers::{fetch_logs, offers_of, present_offers};
 use crate::succession::saved_plan::{
     SavedPlan, check_pending_floors, has_only_owed_floors, objectors, with_restriction,
 };
 use crate::succession::unfinished::{check_successor, go_back, is_dead_end, started_successor};
+use crate::succession::{foreign_floors, lost_orders};
 use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, unavailable};
 use anyhow::{Result, bail};
@@ -120,7 +120,11 @@ fn check_fresh_plan(
         }
     }
     directory.check_is_no_setback(fresh, started, options)?;
-    check_pending_floors(cell, fresh)
+    check_pending_floors(cell, fresh)?;
+    if !options.other_cells_differ {
+        foreign_floors::check(cell, &fresh.charter)?;
+    }
+    gateway_word::check_none_reaches(cell)
 }
 
 fn make_current(cell: &Cell, source: &VerifiedCharter) -> Result<()> {

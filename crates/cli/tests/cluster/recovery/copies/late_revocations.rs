@@ -480,3 +480,44 @@ fn a_merge_asks_about_no_revocation_that_the_charter_proves() {
     operator.sign_and_apply("mesh");
     operator.shell(&format!("tallyguard config merge mesh --trust {OLD}"));
 }
+
+/// Both cells took an order that the logs of `main` and the directory `old` lack.
+fn with_old_logs_and_an_old_directory(order: &str) -> Rehearsal {
+    let mut operator = set_up();
+    operator.enrol("host-2");
+    add_a_cell(&mut operator);
+    operator.shell(&format!(
+        "cp -r mesh old
+        for n in 1 2 3; do stop node-$n node; done
+        for n in 1 2 3; do cp -a node-$n/data snapshot-$n; start node-$n node; done
+        tallyguard status --wait; tallyguard order {order} --yes
+        for n in 1 2 3; do stop node-$n node; stop node-$n keeper; done
+        for n in 1 2 3; do
+          rm node-$n/data/*; cp -a snapshot-$n/* node-$n/data; start node-$n node --start recover
+        done"
+    ));
+    operator
+}
+
+#[test]
+fn a_plan_stops_for_a_revocation_that_only_another_cell_still_has() {
+    let mut operator = with_old_logs_and_an_old_directory("revoke-machine host-2");
+    let (plan, advice) = (
+        format!("tallyguard recover plan --cell main {LAPTOP}"),
+        "revoke-machine host-2 --cell main",
+    );
+    fails(&mut operator, &plan, 2, advice);
+    fails(&mut operator, &format!("tallyguard recover --cell main --yes {LAPTOP}"), 2, advice);
+    let give = format!("tallyguard order {advice} --yes --timeout 0.1 {LAPTOP}");
+    fails(&mut operator, &give, 3, "only pending");
+    assert_says(&operator.shell(&plan), &["the revoked machine"]);
+}
+
+#[test]
+fn so_it_does_for_a_floor_until_the_operator_says_that_the_cells_differ() {
+    let mut operator = with_old_logs_and_an_old_directory("node-floor 1 --cell second");
+    let plan = "tallyguard recover plan --cell main";
+    fails(&mut operator, &format!("{plan} {OLD}"), 2, "node-floor 1 --cell main");
+    // The directory that gave the order knows whom it was for.
+    operator.shell(&format!("{plan} {OLD} --other-cells-differ; {plan}"));
+}

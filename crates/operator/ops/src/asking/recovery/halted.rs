@@ -1,6 +1,7 @@
 //! What came of a halt order, and whether the cell can still run.
 
 use super::Statuses;
+use crate::asking::gateway_word;
 use crate::asking::unlisted::UnlistedSeats;
 use crate::cell::{ANSWER_TIMEOUT, Cell};
 use crate::files::config::SeatConfig;
@@ -77,6 +78,7 @@ pub struct Halted {
     kept: Vec<SeatId>,
     unlisted: UnlistedSeats,
     witnesses: Witnesses,
+    cell: Cell,
 }
 
 impl Halted {
@@ -122,7 +124,7 @@ impl Halted {
         let mut kept = before.without_state();
         kept.retain(|seat| may_park && !before.sure_of_their_keepers().contains(seat));
         kept.extend([before.parked(), before.awaiting_their_keepers()].concat());
-        Self { seats, voters, may_park, kept, unlisted, witnesses }
+        Self { seats, voters, may_park, kept, unlisted, witnesses, cell: cell.clone() }
     }
 
     fn those(&self, test: impl Fn(&Halting) -> bool) -> Vec<SeatId> {
@@ -196,7 +198,8 @@ impl Halted {
                  its keeper has died, and after it any node"
             ))
         } else {
-            self.check_seats_are_known()
+            self.check_seats_are_known()?;
+            gateway_word::check_none_reaches(&self.cell)
         }
     }
 

@@ -128,10 +128,10 @@ pub fn check_cannot_resume(cell: &Cell) -> Result<()> {
         .check_cannot_resume(cell)
 }
 
-/// The seats whose nodes say that their keepers hold a voter, or have not answered.
+/// The seats whose keepers say that they hold a voter, or have not answered their nodes.
 pub(crate) fn seats_that_may_be_parked(cell: &Cell) -> Vec<SeatId> {
     let nodes = Statuses::ask_even_if_slow(cell).with_parking(cell, SLOW_KEEPER);
-    [nodes.parked(), nodes.awaiting_their_keepers()].concat()
+    [nodes.parked(), nodes.awaiting_their_keepers(), nodes.parked_without_a_node(cell)].concat()
 }
 
 /// Halts the survivors of a cell that has lost its majority. This needs no root key.

@@ -125,6 +125,15 @@ impl Statuses {
         self.seats_that(|node| node.parked().is_some())
     }
 
+    pub(super) fn parked_without_a_node(&self, cell: &Cell) -> Vec<SeatId> {
+        let answered = self.answered();
+        let others = cell.seats.iter().filter(|seat| !answered.contains(&seat.id));
+        let ask = |seat: &SeatConfig| {
+            SeatLine::open(seat).shows_a_parked_member(ANSWER_TIMEOUT).then_some(seat.id)
+        };
+        in_parallel(others, ask).into_iter().flatten().collect()
+    }
+
     /// Whether a seat with no node may have a parked member.
     pub(super) fn may_park(&self) -> bool {
         let mut levels = self.nodes.iter().filter_map(|(_, node)| Some(node.view.as_ref()?.level));

@@ -11,8 +11,9 @@ mod unproved;
 
 pub use node_report::NodeReport;
 pub use survey::DEFAULT_TIMEOUT;
-pub(crate) use survey::why_silent;
+pub(crate) use survey::{signed_review, why_silent};
 
+use crate::asking::gateway_word;
 use crate::cell::Cell;
 use crate::files::config::Name;
 use crate::records::floor_advice;
@@ -186,7 +187,15 @@ pub fn when_healthy(mesh: &MeshDir, only: Option<&str>, timeout: Duration) -> Re
 fn of_cell(cell: &Cell, timeout: Option<Duration>) -> Result<CellStatus> {
     let charter = cell.is_founded().then(|| cell.charter()).transpose()?;
     let unanswered_orders = unanswered::of_cell(cell)?.iter().map(|it| it.sequence).collect();
-    let status = survey::survey(cell, charter.as_ref(), timeout);
+    let mut status = survey::survey(cell, charter.as_ref(), timeout);
+    if charter.is_some()
+        && (status.verdict == CellVerdict::Closed
+            || status.condition == Condition::MajorityRestarted)
+        && let Err(why) = gateway_word::check_none_reaches(cell)
+    {
+        (status.verdict, status.condition) = (CellVerdict::OutOfReach, Condition::NoMajority);
+        status.reason = format!("{why:#}");
+    }
     let mut lacks = status.view.as_ref().map_or(Vec::new(), |it| floor_advice::lacking(cell, it));
     let mut shown = status.view.clone().filter(|_| status.open);
     let mut is_signed = false;

@@ -26,6 +26,8 @@ use tallyguard_recovery_rules::Challenge;
 /// A node that takes longer to answer counts as down. The cell's answer gets at least as long.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const PROBE_PAUSE: Duration = Duration::from_millis(200);
+/// Short, since a firewall that drops UDP makes each probe of a stopped node take this long.
+const PARKED_SIGN_TIMEOUT: Duration = Duration::from_millis(600);
 /// Slow disks need the time.
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// The default while no node claims a majority, so that a dark cell does not hide the others for long.
@@ -119,7 +121,7 @@ pub(super) fn live_volumes(cell: &Cell, id: CellId) -> Option<u64> {
     seats.ask(&request, 2 * PROBE_TIMEOUT, || true, total).ok()
 }
 
-pub(super) fn signed_review(cell: &Cell, id: CellId) -> Option<Review> {
+pub(crate) fn signed_review(cell: &Cell, id: CellId) -> Option<Review> {
     let nonce = Hash::random();
     let review = |reply: &AdminReply| {
         let AdminReply::Review(signed) = reply else { return None };
@@ -149,7 +151,10 @@ fn probe_all(cell: &Cell, lines: &[SeatLine]) -> Vec<Probe> {
                 Ok(status)
             }
             Err(AdminError::Unreachable(why)) if why.kind() == ErrorKind::ConnectionRefused => {
-                Err(NoStatus::Refused)
+                match line.shows_a_parked_member(PARKED_SIGN_TIMEOUT) {
+                    true => Err(NoStatus::RefusedButParked),
+                    false => Err(NoStatus::Refused),
+                }
             }
             _ => Err(NoStatus::Silent),
         }

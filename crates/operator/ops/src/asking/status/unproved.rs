@@ -19,6 +19,8 @@ const LEAST_MAJORITY: usize = VOTER_COUNTS[0] as usize / 2 + 1;
 pub(super) enum NoStatus {
     /// Nothing listens there, or a firewall says so.
     Refused,
+    /// The same, but the seat's keeper holds a parked member.
+    RefusedButParked,
     Silent,
 }
 
@@ -49,7 +51,7 @@ impl SeatReport {
     pub fn of(probe: &Probe) -> Self {
         let node = match probe {
             Ok(node) => node,
-            Err(NoStatus::Refused) => return Refuses,
+            Err(NoStatus::Refused | NoStatus::RefusedButParked) => return Refuses,
             Err(NoStatus::Silent) => return Silent,
         };
         match (node.condition, node.view.is_some()) {
@@ -98,6 +100,7 @@ pub(super) struct SeatReports {
     voters: VoterCount,
     defined_voters: usize,
     may_have_shrunk: bool,
+    parked_without_a_node: Vec<SeatId>,
     /// How many survivors the parked voters would not count.
     replaced: usize,
     /// Some node says that the running and parked voters are a majority.
@@ -121,8 +124,11 @@ impl SeatReports {
             matches!(SeatReport::of(probe), Survivor | LacksAMajority)
                 && probe.as_ref().is_ok_and(|node| is_replaced(node, nodes()))
         };
+        let is_parked = |probe: &Probe| matches!(probe, Err(NoStatus::RefusedButParked));
+        let parked = cell.seats.iter().zip(probes).filter(|(_, probe)| is_parked(probe));
         Self {
             seats,
+            parked_without_a_node: parked.map(|(seat, _)| seat.id).collect(),
             replaced: probes.iter().filter(is_replaced).count(),
             restarted: probes.iter().filter(has_restarted).count(),
             unlisted: UnlistedSeats::shown_by(cell, id, nodes()),
@@ -172,7 +178,8 @@ impl SeatReports {
     /// A firewall also refuses, and those that have restarted may be spares.
     fn may_hide_a_majority(&self) -> bool {
         let unseen = self.possible_members() + self.count(&[Refuses]);
-        let voters = if self.may_have_shrunk { self.voters.least } else { self.defined_voters };
+        let is_unsure = self.may_have_shrunk || !self.parked_without_a_node.is_empty();
+        let voters = if is_unsure { self.voters.least } else { self.defined_voters };
         2 * unseen > voters && self.count(&[Survivor]) == 0
     }
 
@@ -227,6 +234,11 @@ impl SeatReports {
         let finding = match (self.verdict(), condition) {
             (CellVerdict::Closed, _) => format!("{proviso}, {condition}"),
             (_, Condition::AwaitingActivation | Condition::DisksStalled) => condition.to_string(),
+            (_, Condition::NoMajority) if !self.parked_without_a_node.is_empty() => format!(
+                "no majority has signed an answer, and seats {:?} are parked with no node running. \
+                 It may resume, so start their nodes, and stop no node or keeper",
+                self.parked_without_a_node
+            ),
             _ if self.count(&[Silent, Refuses]) == listed.len() => "no node answers".into(),
             _ if !self.is_founded => "this mesh directory has no charter for it".into(),
             _ if self.may_have_restarted() => format!(
