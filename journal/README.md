@@ -99,6 +99,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Fairness](node-fairness.md) | How are honest hosts served beside a flood? |
 | | [Probes that are safe to obey](safe-probes.md) | When may a rollout stop the next node? |
 | | [Status verdicts](status-verdicts.md) | When may `status`, a probe or an alert say that a cell is closed, or ask for a restart? |
+| | [Signs of life beyond the listed nodes](signs-of-life.md) | Who else knows that a silent cell is parked or serves, and which losses stay? |
 | Relays | [Gateways](gateways.md) | Should hosts go straight to the leader? |
 | | [Boot storms](boot-storms.md) | Where do launches wait, so that a storm does not feed itself? |
 | | [Forged answers](forged-answers.md) | How does a relay with no key get round a host that lies to it? |

@@ -286,3 +286,21 @@ fn a_boot_that_has_found_a_segment_gone_fences_nobody_unless_a_merge_has_replace
     #[cfg(debug_assertions)]
     assert!(Bug::VanishedSegmentEarnsAFence.plant(fences));
 }
+
+#[test]
+fn limit_a_write_on_a_damaged_copy_leaves_the_sound_one_stale_but_able_to_mend_it() {
+    let mut rig = spilling_rig(0);
+    let (_, mut content) = filled(&mut rig, 200);
+    let (file, copy) = (segments(&rig, 0)[0], rig.copy_disk(0));
+    flip(&mut rig, copy, file);
+    rig.checks_later = true;
+    let owner = rig.boot(copy).unwrap();
+    rig.put(owner, "later", "write").unwrap();
+    content.insert("later".into(), "write".into());
+    assert_eq!(rig.content(owner).map_err(|it| it.code()), Err(Code::Corrupt));
+    assert_eq!(rig.boot(0), Err(Code::Stale));
+
+    let sound = rig.files(0).0[&file].clone();
+    rig.disks[copy].visible.0.insert(file, sound);
+    assert_eq!(rig.content(owner), Ok(content));
+}
