@@ -14,15 +14,16 @@ A temporary file's limit was four times that estimate, or 1 GiB. So a database o
 
 ## The estimate
 
-With more than one deletion for 16 values, `usage` now takes 48 evenly spread deletions, reads whether each hides a value, and subtracts that share.
+With more than one deletion for 16 values, `usage` now looks at 64 evenly spread bytes of all the layers, and counts those that belong to a value which nothing hides.
 
 | Option | Verdict |
 |---|---|
 | Count a deletion only against segments whose keys overlap its own | One segment with both a database's pages and a sort's deletions overlaps them all. |
 | Mark a deletion whose value a merge has dropped | It changes the format, and deletions of absent keys stay wrong. |
 | Have merges drop deletions that the filters show to hide nothing | A mistake there revives a key, which is too much to risk for an estimate. It misses the table too. |
-| **Sample** | Chosen. The first build read only each group's first block, and its test showed the bias. |
+| Sample the deletions, and subtract the share that hides a value | Built, and the tester's script still gave 0. It subtracts two large numbers, and in mid-merge a trimmed segment counts whole. |
+| **Sample the bytes** | Chosen. Its error is a share of the files' size. |
 
-**Cost.** Such a call walks the tables in memory, and reads up to a few hundred blocks, off the lock. So it can fail as a read does.
+**Cost.** Such a call reads up to a few hundred blocks, off the lock. So it can fail as a read does.
 
 **Test.** `usage_counts_only_the_deletions_that_hide_a_value`

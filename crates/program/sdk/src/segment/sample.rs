@@ -1,64 +1,56 @@
-//! Finds a deletion in a run without reading all of it, for an estimate.
+//! Reads the runs at a given place, for an estimate.
 
 use super::cache::BlockRole;
-use super::cursor::KeyBounds;
-use super::file::SealedSegment;
+use super::cursor::SortedPage;
 use super::index::IndexBlock;
 use super::reader::{ReadFailure, SegmentReader};
-use super::run::RunWalk;
 use super::runs::Runs;
 use crate::format::entry::Entries;
-use crate::wiped::Wiped;
 
-/// How many of a segment's blocks are tried, evenly spread.
-const MOST_PROBES: usize = 6;
-
-impl Runs {
-    /// Of all the runs' deletions, newest first, one that is near the `nth`, with the place of its run.
-    /// None if that segment's are too few to be met.
-    pub fn deletion_near(
-        &self,
-        reader: SegmentReader,
-        mut nth: usize,
-    ) -> Result<Option<(usize, Wiped)>, ReadFailure> {
-        for (place, run) in self.each().enumerate() {
-            for part in run.iter() {
-                let (segment, deletions) = (&part.segment, part.segment.facts.deletions as usize);
-                if nth >= deletions {
-                    nth -= deletions;
-                    continue;
-                }
-                for probe in 0..MOST_PROBES {
-                    let share = nth as f64 / deletions as f64 + probe as f64 / MOST_PROBES as f64;
-                    let bound = bound_at(reader, segment, share.fract())?;
-                    let bounds = KeyBounds::new(bound.as_slice().max(&part.first_key), None);
-                    let Some(page) = RunWalk::boxed(run).next_page(reader, &bounds)? else {
-                        continue;
-                    };
-                    let entries = Entries(&page.bytes[page.offset..]);
-                    let found = Vec::from_iter(entries.filter(|it| it.value.is_none()));
-                    if let Some(deletion) = found.get(nth % found.len().max(1)) {
-                        return Ok(Some((place, Wiped(deletion.key.to_vec()))));
-                    }
-                }
-                return Ok(None);
-            }
-        }
-        Ok(None)
+impl SortedPage {
+    /// From the entry that has the byte with this `share` of the page before it.
+    pub fn at_share(mut self, share: f64) -> Self {
+        let wanted = (share * self.bytes.len() as f64) as usize;
+        let ends = Entries(&self.bytes).scan(0, |end, entry| {
+            *end += entry.encoded_len();
+            Some(*end)
+        });
+        self.offset = ends.take_while(|&end| end <= wanted).last().unwrap_or(0);
+        self
     }
 }
 
-/// Where the block starts that has this `share` of the segment before it.
-fn bound_at(
-    reader: SegmentReader,
-    segment: &SealedSegment,
-    share: f64,
-) -> Result<Wiped, ReadFailure> {
-    let root = IndexBlock::parse(segment.root(reader)?).ok_or_else(|| segment.damaged())?;
-    let place = share * root.children() as f64;
-    let group = root.child(place as usize).ok_or_else(|| segment.damaged())?;
-    let index = segment.cached(reader, group.pointer, BlockRole::Index)?;
-    let block = IndexBlock::parse(&index)
-        .and_then(|index| index.child((place.fract() * index.children() as f64) as usize));
-    Ok(Wiped(block.ok_or_else(|| segment.damaged())?.bound.max(group.bound).to_vec()))
+impl Runs {
+    /// The entry that lies about `offset` bytes into all the runs, newest first, with the place of its run.
+    /// None if a merge has already taken it from that run.
+    pub fn entry_near(
+        &self,
+        reader: SegmentReader,
+        mut offset: u64,
+    ) -> Result<Option<(usize, SortedPage)>, ReadFailure> {
+        let parts =
+            self.each().enumerate().flat_map(|(at, run)| run.iter().map(move |it| (at, it)));
+        for (run, part) in parts {
+            let segment = &part.segment;
+            if offset >= segment.bytes() {
+                offset -= segment.bytes();
+                continue;
+            }
+            let child_at = |index, share: f64| {
+                let index = IndexBlock::parse(index)?;
+                let place = share * index.children() as f64;
+                Some((index.child(place as usize)?.pointer, place.fract()))
+            };
+            let share = offset as f64 / segment.bytes() as f64;
+            let root = segment.root(reader)?;
+            let (group, share) = child_at(root, share).ok_or_else(|| segment.damaged())?;
+            let index = segment.cached(reader, group, BlockRole::Index)?;
+            let (block, share) = child_at(&index, share).ok_or_else(|| segment.damaged())?;
+            let bytes = segment.cached(reader, block, BlockRole::Data)?;
+            let page = SortedPage { bytes, offset: 0 }.at_share(share);
+            let is_left = page.first().is_some_and(|entry| entry.key >= &part.first_key[..]);
+            return Ok(is_left.then_some((run, page)));
+        }
+        Ok(None)
+    }
 }

@@ -3,90 +3,90 @@
 //! A deletion may hide no value: the key never had one, or a merge has dropped it. Only a read can tell.
 
 use super::{MemoryTable, Store};
-use crate::format::entry::{Entries, HEADER_LEN};
+use crate::format::entry::HEADER_LEN;
 use crate::limits::VolumeUsage;
-use crate::segment::{KeyBounds, MergedCursor, ReadFailure, SegmentReader};
+use crate::segment::{KeyBounds, MergedCursor, ReadFailure, SegmentReader, SortedPage};
 
-const SAMPLES: usize = 48;
+const SAMPLES: usize = 64;
 /// With this many values for each deletion, it matters little what those hide.
 const VALUES_FOR_A_DELETION: usize = 16;
 
-struct EntryCounts {
-    values: usize,
-    deletions: usize,
-    bytes: usize,
-}
-
-impl EntryCounts {
-    fn less(&self, hidden: usize) -> VolumeUsage {
-        let keys = self.values.saturating_sub(hidden);
-        let bytes = self.bytes as u128 * keys as u128 / self.values.max(1) as u128;
-        VolumeUsage { keys, bytes: bytes as usize }
-    }
-}
-
 impl Store {
-    fn entry_counts(&self) -> EntryCounts {
+    /// How many entries have a value, and how many are deletions.
+    fn entry_counts(&self) -> (usize, usize) {
         let (values, deletions) = self.runs.entries();
-        let (values, deletions) = (values as usize, deletions as usize);
-        let headers = (values + deletions) * HEADER_LEN;
-        let bytes = (self.runs.stored_bytes() as usize).saturating_sub(headers);
-        self.tables().fold(EntryCounts { values, deletions, bytes }, |sum, table| EntryCounts {
-            values: sum.values + table.entries - table.deletions,
-            deletions: sum.deletions + table.deletions,
-            bytes: sum.bytes + table.live_bytes(),
+        self.tables().fold((values as usize, deletions as usize), |sum, table| {
+            (sum.0 + table.entries - table.deletions, sum.1 + table.deletions)
         })
     }
 
     /// Exact until the first freeze. After that a key may count once for each layer that has it, and
     /// each deletion is taken to hide a value.
     pub fn usage(&self) -> VolumeUsage {
-        let counts = self.entry_counts();
-        counts.less(counts.deletions)
+        let ((values, deletions), stored) = (self.entry_counts(), self.runs.entries());
+        let headers = (stored.0 + stored.1) as usize * HEADER_LEN;
+        let bytes = (self.runs.stored_bytes() as usize).saturating_sub(headers)
+            + self.tables().map(MemoryTable::live_bytes).sum::<usize>();
+        let keys = values.saturating_sub(deletions);
+        VolumeUsage { keys, bytes: (bytes as u128 * keys as u128 / values.max(1) as u128) as usize }
     }
 
     /// Whether [`Self::usage`] could be far too low.
     pub fn has_many_deletions(&self) -> bool {
-        let counts = self.entry_counts();
-        counts.deletions * VALUES_FOR_A_DELETION > counts.values
+        let (values, deletions) = self.entry_counts();
+        deletions * VALUES_FOR_A_DELETION > values
     }
 
-    /// Like [`Self::usage`], but it reads what some evenly spread deletions hide.
+    /// Looks at evenly spread bytes of all the layers, and counts those that belong to a value in use.
     pub fn sampled_usage(&self, reader: SegmentReader) -> Result<VolumeUsage, ReadFailure> {
-        let counts = self.entry_counts();
-        let stride = counts.deletions.div_ceil(SAMPLES).max(1);
-        let (mut next, mut tried, mut hiding) = (stride / 2, 0, 0);
-        let mut try_one = |layer, key: &[u8]| {
-            tried += 1;
-            self.has_value_beneath(reader, layer, key).map(|it| hiding += usize::from(it))
-        };
-        for (layer, table) in self.tables().enumerate().filter(|(_, it)| it.deletions > 0) {
-            let entries = table.pages.iter_from(0).flat_map(|page| Entries(page.bytes()));
-            for deletion in entries.filter(|it| it.value.is_none()).skip(next).step_by(stride) {
-                try_one(layer, deletion.key)?;
-                next += stride;
-            }
-            next -= table.deletions;
-        }
-        for nth in (next..self.runs.entries().1 as usize).step_by(stride) {
-            if let Some((run, key)) = self.runs.deletion_near(reader, nth)? {
-                try_one(self.tables().count() + run, &key)?;
+        let in_tables: usize = self.tables().map(|table| table.encoded_bytes).sum();
+        let all = in_tables + self.runs.stored_bytes() as usize;
+        let (stride, mut keys, mut bytes) = (all.div_ceil(SAMPLES).max(1), 0.0, 0.0);
+        for offset in (stride / 2..all).step_by(stride) {
+            let found = match offset.checked_sub(in_tables) {
+                None => self.table_entry_at(offset),
+                Some(offset) => (self.runs.entry_near(reader, offset as u64)?)
+                    .map(|(run, page)| (self.tables().count() + run, page)),
+            };
+            if let Some((layer, page)) = found
+                && let Some(entry) = page.first().filter(|entry| entry.value.is_some())
+                && !self.is_hidden(reader, layer, entry.key)?
+            {
+                let entries = stride as f64 / entry.encoded_len() as f64;
+                keys += entries;
+                bytes += entries * (entry.encoded_len() - HEADER_LEN) as f64;
             }
         }
-        Ok(counts.less(counts.deletions * hiding / tried.max(1)))
+        // The sample can miss the table's few values, which nothing hides.
+        let keys = (keys.ceil() as usize).clamp(self.keys(), self.entry_counts().0);
+        Ok(VolumeUsage { keys, bytes: self.live_bytes().max(bytes as usize) })
     }
 
-    fn has_value_beneath(
+    fn table_entry_at(&self, mut offset: usize) -> Option<(usize, SortedPage)> {
+        for (layer, table) in self.tables().enumerate() {
+            for page in table.pages.iter_from(0) {
+                match offset.checked_sub(page.bytes().len()) {
+                    Some(rest) => offset = rest,
+                    None => {
+                        let share = offset as f64 / page.bytes().len() as f64;
+                        return Some((layer, page.share_from(&[]).at_share(share)));
+                    }
+                }
+            }
+        }
+        None
+    }
+
+    fn is_hidden(
         &self,
         reader: SegmentReader,
         layer: usize,
         key: &[u8],
     ) -> Result<bool, ReadFailure> {
-        let older = self.tables().map(MemoryTable::walk).chain(self.runs.walks()).skip(layer + 1);
+        let newer = self.tables().map(MemoryTable::walk).chain(self.runs.walks()).take(layer);
         let mut bounds = KeyBounds::new(key, Some(key));
         bounds.end.iter_mut().for_each(|end| end.with_room(1).push(0));
-        let mut cursor = MergedCursor::new(older, bounds);
-        cursor.advance(reader)?;
-        Ok(cursor.entry().is_some_and(|entry| entry.value.is_some()))
+        let mut cursor = MergedCursor::new(newer, bounds);
+        cursor.advance(reader).map(|()| cursor.entry().is_some())
     }
 }
