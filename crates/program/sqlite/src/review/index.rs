@@ -27,7 +27,7 @@ pub fn failure_to_check(db: &Database, name: &CStr, is_needed: bool) -> Result<O
 fn must_compare(stamp: &mut WriterStamp, functions: IndexFunctions) -> &mut bool {
     match functions {
         IndexFunctions::BuiltIn => &mut stamp.has_stand_ins,
-        IndexFunctions::StandIn => &mut stamp.is_rebuilt,
+        IndexFunctions::Replaced => &mut stamp.is_rebuilt,
     }
 }
 
@@ -38,8 +38,8 @@ fn check(db: &Database, name: &CStr, is_needed: bool) -> Result<()> {
         outcome => outcome?,
     };
     let (own, others) = match has_stand_in {
-        true => (IndexFunctions::StandIn, IndexFunctions::BuiltIn),
-        false => (IndexFunctions::BuiltIn, IndexFunctions::StandIn),
+        true => (IndexFunctions::Replaced, IndexFunctions::BuiltIn),
+        false => (IndexFunctions::BuiltIn, IndexFunctions::Replaced),
     };
     let verdict = || (name.to_owned(), own);
     let is_due = || {

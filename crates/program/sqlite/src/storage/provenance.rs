@@ -48,7 +48,7 @@ pub struct ReviewProgress {
 pub enum IndexFunctions {
     BuiltIn,
     /// A function of the program's has the name of a built-in one.
-    StandIn,
+    Replaced,
 }
 
 impl ReviewProgress {
