@@ -14,7 +14,7 @@ were taken for writes that had never been acked. The files held the proof that t
 | Use only what version 2 proves: a later instance's file shows its claim, and no record is sealed more than a window past an ack | Kept for old files. Alone it misses up to 16,384 lost writes of one instance |
 | **Put the last acked counter in each record** | Chosen. It costs 8 bytes a record and no sync |
 
-Only the ack of the last record is beyond proof, since nothing is written after it.
+That left the ack of the last record, which [an empty record now proves](proof-of-the-last-ack.md).
 
 ## No false alarm
 

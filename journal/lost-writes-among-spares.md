@@ -34,9 +34,9 @@ The first claim ends both. So whatever else makes that claim, such as an owner t
 A zone that has lost its files, or whose host has been replaced, answers with no proof. If the third zone has just the older state, the loss goes unnoticed. We first wrote that this needs the zone with the proof to be away.
 Writing its test showed otherwise: one frozen zone stops no boot, so its only trace is an alert.
 
-| A further rule | Why it is not built |
+| A further rule | Verdict |
 |---|---|
 | The boot needs every store | A recovery often follows the loss of a zone. |
 | One frozen store stops the boot | Any hostile host could then keep a volume down after each recovery. |
-| The boot fetches a frozen store's proof, and checks it with the key | It cannot be forged, so this is the one worth building. But the boot must then wait for the third zone, which needs a timer, and a zone that is away still hides the loss. |
+| The boot fetches a frozen store's proof, and checks it with the key | It cannot be forged, and [has since been built](proof-from-one-zone.md). The boot waits two seconds for the third zone, so one that is away still hides the loss. |
 | A store that has mended since the recovery is no witness | A spare cannot tell a wiped disk from a volume that it never had, and an old disk passes in any case. |

@@ -1,0 +1,18 @@
+# A recovery that lost only a volume's last write raised no alarm
+
+Status: fixed, but for a program that is killed within a second of that ack
+Found by: a tester who checked the list of promises against the product
+
+**How it showed.** A vault deleted a key, idled, and closed in good order. A recovery from old logs lost that one write. The vault then booted on its true disk,
+and the key signed again, with one copy and with three. With one more write, both boots ended `mesh_behind`.
+
+**Cause.** Only a later record names an ack. So the last record looked like a write that was never acked, which every crash leaves.
+
+**Fix.** An owner leaves [proof of its last ack](../proof-of-the-last-ack.md) a second after it, at a close, and before it asks a successor about its claim. For key-value, SQL
+and the mount that is an empty record which no advance names. For a program's own files it is an empty file with a MAC in its name.
+
+**Test.** `an_owner_that_idles_or_closes_proves_its_last_ack_and_makes_no_copy_stale` and the three after it, `an_owner_that_closes_or_idles_leaves_one_proof_of_its_last_ack`
+for own files, and `a_program_that_has_closed_leaves_proof_of_its_last_ack_with_one_copy_and_with_three` on real processes.
+
+**Cost.** One more append of 40 bytes, with its sync, for each pause of a second and each close after a write. A busy volume pays nothing. The write after a pause skips one counter.
+A close waits up to a second for stores that are away.
