@@ -121,11 +121,11 @@ impl InheritedFiles {
         &self,
         is_stored: impl Fn(&str, Option<Fingerprint>, &File) -> io::Result<bool>,
     ) -> io::Result<Self> {
-        if self.files.is_empty() {
+        // With that many markers they are in doubt, whatever a sync says.
+        if self.files.is_empty() || self.markers.len() >= MAX_MARKERS {
             return Ok(self.clone());
         }
-        let may_mark = self.markers.len() < MAX_MARKERS;
-        let marker = may_mark.then(|| create(&self.dir, &self.tag, MARKER).map(|it| it.0));
+        let marker = create(&self.dir, &self.tag, MARKER).map(|it| it.0);
         let (directory, mut are_stored) = (self.dir.prepare_sync()?, true);
         let synced = self.for_each_file(|name, read, file| {
             is_stored(name, read, file).map(|it| are_stored &= it)
@@ -133,9 +133,9 @@ impl InheritedFiles {
         let synced = synced.and_then(|()| directory.sync());
         let is_sound = are_stored && synced.as_ref().err().is_none_or(|it| it.kind() == CHANGED);
         match marker {
-            Some(Ok(marker)) if is_sound => self.dir.remove_if_present(&marker)?,
+            Ok(marker) if is_sound => self.dir.remove_if_present(&marker)?,
             // No file can be replaced without one.
-            Some(Err(error)) if !are_stored => return Err(error),
+            Err(error) if !are_stored => return Err(error),
             _ => {}
         }
         synced?;
