@@ -21,7 +21,7 @@ So the library uses two calls that the SDK hides from its documentation, `unless
 ### Whole appends
 
 A host [wound Redis back](bugs/Z380-a-host-could-wind-redis-back-with-a-torn-write.md) by killing it between the two requests into which the kernel had split a short append.
-A file that is opened only to append now bypasses the kernel's cache, so that an append of up to 256 pages of memory is one request. A longer one is still split, and so the guide keeps its script.
+A file that is opened only to append now bypasses the kernel's cache, so that an append of up to 256 pages of memory is one request.
 
 | What that costs | What the server does |
 |---|---|
@@ -31,6 +31,24 @@ A file that is opened only to append now bypasses the kernel's cache, so that an
 
 Taking out the direct I/O, or the hold, fails a test. Taking out the dropping of pages fails none on Linux 7.3, which seems to do that itself, and no older kernel was tried.
 Appends, overwrites, truncations and maps on 24 threads also gave the same bytes as a plain directory, in 36,000 steps.
+
+### Whole writes at a file's end
+
+Longer appends were still split, and so was any write through the cache. A request names its thread, and the first process may read that thread's call in `/proc`. So the file server asks it about any piece at a file's end
+that could have a successor: a full one, or one that begins within a page and ends with one. Until the last piece, the inode keeps the former size. A later launch truncates the file to that when it first looks it up.
+
+| Instead | Why not |
+|---|---|
+| Commit no piece before the last | A write of 2 GB would have to fit in memory and in one transaction. |
+| Take any short piece for the last, and ask nobody | A call can end just where a piece is full. Its reply would then wait for ever, or rest on a write that a boot takes back. |
+| Wait for the inode's lock to show that the call is over | That is also so when the host has killed the writer half way. |
+| A key of its own for the former size | A boot would have to read those keys, so damage would either stop it or let a host show the cut write. Release 0.7 also ignores the inode's extra field, and drops it when it writes. |
+| Direct I/O for every file that is opened only to write | An overwrite could be undone by a mapped page that is written back over it. |
+| The same for overwrites | Each would need its old blocks kept. PostgreSQL and SQLite already expect a cut there. |
+| The same for appends through the cache | Their call does not tell where it began. A later piece could be taken for the first, and a finished write would then be taken back. |
+
+Whole pages and short appends ask nothing, so PostgreSQL's writes and those of Redis's first log do not. Any other write that crosses a page at a file's end costs one round trip to the first process.
+For 5,000 bytes that was 75 to 172 µs a write against 56 to 183, in three runs on a machine too crowded to tell them apart.
 
 ## Privacy
 

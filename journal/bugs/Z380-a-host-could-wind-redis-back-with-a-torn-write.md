@@ -1,6 +1,6 @@
 # A host could wind Redis back with a torn write
 
-Status: fixed in the guide, and a documented limit
+Status: fixed for writes at a file's end, and a documented limit for others
 Found by: a recorded history of Redis under quotas and kills, in which keys did not fit their count. It was never released.
 
 **How it showed.** Redis 7.0.15 ran as the guide said. A client sent `MULTI`, `INCR`, `EXPIRE` and `EXEC`, about 90 bytes, when the log was just short of a multiple of 4 KiB. The host withheld one answer of the
@@ -25,4 +25,9 @@ These were considered, and none closes the hole.
 | Commit a `write` only as a whole | A request does not say whether more of its call follows. |
 | Open appended files for direct I/O | A write of over 1 MiB is still split, and a host can make Redis's batches that large by pausing it. It was [built all the same](../mount.md#whole-appends), since it keeps smaller appends whole. |
 
-**Tests.** `the_guides_redis_keeps_the_writes_after_a_torn_transaction` and `limit_redis_by_itself_loses_the_writes_after_a_torn_transaction`. They cut the log with `truncate`, since where a write is split depends on the kernel.
+**The second fix.** Release 0.7 still lost bare Redis's writes, and more easily than its manual said. The log that a rewrite begins is not opened to append, so a transaction of 6 KB was enough.
+The file server now [learns each split call's length](../mount.md#whole-writes-at-a-files-end), and a later launch takes back one that did not finish. A script that stops the nodes and then the file server lost an acked write on 0.7
+in both cases, and in neither afterwards.
+
+**Tests.** `redis_by_itself_keeps_its_writes_though_the_host_saves_only_the_first_piece_of_one` and `a_write_at_the_end_is_whole_or_absent_however_the_kernel_splits_it`.
+`the_guides_redis_keeps_the_writes_after_a_torn_transaction` cuts the log with `truncate`, and `limit_a_crash_can_cut_a_write_that_began_within_the_file` shows what is left.

@@ -86,7 +86,8 @@ impl<'a> FileCall<'a> {
     }
 
     pub fn inode(&self, number: InodeNumber) -> FileResult<FileNode> {
-        Ok(self.get(&keys::inode(number))?.ok_or(Errno::ENOENT)?)
+        let stored = self.with(&keys::inode(number), |value| value.map(FileNode::decode))?;
+        Ok(stored.ok_or(Errno::ENOENT)?.ok_or_else(malformed)?)
     }
 
     /// Returns the inode as it is afterwards.
@@ -97,7 +98,10 @@ impl<'a> FileCall<'a> {
     ) -> FileResult<FileNode> {
         let mut inode = FileNode { changed: self.now, ..self.inode(number)? };
         edit(&mut inode);
-        self.put(keys::inode(number), &inode);
+        match inode.size_before_write {
+            Some(size) => self.put(keys::inode(number), &(inode, size)),
+            None => self.put(keys::inode(number), &inode),
+        }
         Ok(inode)
     }
 }

@@ -21,7 +21,9 @@ impl FileSystem {
         while sweep.can_go_on() {
             self.sweep_on(&self.take_turn(), &mut sweep)?;
         }
-        self.change(|call| {
+        let mut turn = self.take_turn();
+        turn.split_here.remove(&number);
+        self.step(&turn, |call| {
             if sweep.is_done() {
                 for key in [keys::inode, keys::orphan, keys::truncated] {
                     call.delete(key(number));

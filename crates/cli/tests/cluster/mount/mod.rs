@@ -1,6 +1,7 @@
 //! Unmodified programs on a mounted directory.
 
 mod aborts;
+mod exit_codes;
 mod full_disks;
 mod history;
 mod manual;

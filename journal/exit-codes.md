@@ -1,0 +1,45 @@
+# Hiding a mounted program's exit code
+
+Every process of an enclosure has an id in the host's namespace. Since Linux 6.15 any user can open a pidfd of it, and
+[read its status](bugs/Z427-any-user-read-a-mounted-programs-exit-status.md) once it has been reaped. No right is checked, so the only defence is that the kernel never gets the code.
+
+## The options
+
+A C program tried the two ways of catching `exit_group`, each only for codes other than 0. These are three runs on a crowded machine.
+
+| | Nothing | A tracer, with `SECCOMP_RET_TRACE` | A listener, with a seccomp notification |
+|---|---|---|---|
+| `epoll_wait` fails with `EINTR` when a child ends, of 20 | 0 | 19 to 20 | 0 |
+| A handled signal | 1.4 to 2.0 µs | 5 to 14 µs | 1.4 to 1.9 µs |
+| A fork and an exit with 0 | 1.9 to 2.2 ms | 2.3 to 3.0 ms | 1.8 to 2.1 ms |
+| The same with 1 | 1.8 to 2.6 ms | 2.2 to 3.4 ms | 3.2 to 3.3 ms |
+
+- **A tracer** must trace every process, since children inherit the filter. A traced process is woken by signals that it ignores, so a sound program fails in plain use, as the first row shows.
+  It also could not trace itself. That ruled it out before Redis or PostgreSQL was timed.
+- **A listener** costs nothing until a process fails. We chose it. For a child of the first process it traces that one thread for a moment, and has it exit again with 0.
+- **Killing the program at its exit** needs no tracing. But the filter would have to catch 0 too, which puts every success into the race below. It is kept for a program that may not be traced.
+- **A wrapper, or a tracer of the main process alone,** changes nothing. The code is fixed before `PTRACE_EVENT_EXIT`, and a wrapper's child can be watched.
+
+## The listener's race
+
+A signal whose handler lacks `SA_RESTART` can interrupt an exit before the listener has taken it. Newer C libraries then crash. Glibc 2.36 ends only that thread, which left a process alive in our trial.
+So a process whose main thread fails alone is killed. In both cases a failure stays a failure, though its parent sees a signal in place of the code.
+
+These are the wrong statuses in 300 failing exits under a timer, on a mount and on a crowded machine. From Linux 6.6 the listener is woken on the exiting thread's core, which shortens the race.
+
+| The child | A signal every | Woken anywhere | On the same core, two runs |
+|---|---|---|---|
+| One thread | 10 ms | 0 | 0, 0 |
+| | 0.1 ms | 33 | 0, 0 |
+| Two threads | 10 ms | 2 | 0, 0 |
+| | 0.1 ms | 34 | 19, 4 |
+| Two threads, with `SA_RESTART` | 0.1 ms | 0 | 1, 1, whose exits were put off for over 2 s |
+
+With `SA_RESTART`, the other cases had none. If a thread other than the main one loses the race under glibc 2.36, its process still lives on. The kernel gives a process's signals to its main thread first, so that is rarer.
+
+## What cannot be hidden
+
+- **A child's code.** Its parent reads the very field that the host does. It could be given the true code in `wait4` and `waitid`, but only by a tracer. Even that would miss a `signalfd`, whose `read` no filter can tell from others.
+  `limit_the_host_learns_the_exit_code_of_a_programs_child` shows it.
+- **A death by a signal.** It makes no call that a filter could catch.
+- **Whether the code was 0,** where the program has made itself undumpable or the system forbids `ptrace`. The host may also see that from the timing.
