@@ -292,7 +292,12 @@ impl FileSystem {
         self.look().if_readable(|call| call.with(&key, |it| it.unwrap_or_default().to_vec()))
     }
 
+    /// A full volume leaves it out.
     pub fn set_record(&self, name: &str, value: Vec<u8>) -> Result<(), Error> {
+        // It would count as a deletion, and launch after launch would spend the room for those.
+        if self.staging.volume.room_on_disk()? == 0 {
+            return Ok(());
+        }
         let writes = [(keys::record(name), Some(value))].into();
         self.staging.stage(CallWrites { writes, growth: 0 }, CallReturns::AtOnce).map(drop)
     }
