@@ -18,7 +18,7 @@ const FRESH_PROBE: Duration = Duration::from_millis(100);
 const FRESH_READING: Duration = Duration::from_secs(1);
 /// A volume's look takes a result of this age.
 const RECENT: Duration = Duration::from_secs(45);
-/// What one owner may have on its way.
+/// What one owner may have on its way. A disk of under eight times this needs an eighth of its size.
 const LEAST_ROOM: u64 = MAX_UNTAKEN as u64;
 
 /// Why a store could not give the next receipt.
@@ -150,7 +150,9 @@ impl Fitness {
 
     pub fn take_probe(&mut self, result: io::Result<ShelfReply>, now: Duration) {
         let fault = match result {
-            Ok(ShelfReply::Room(room)) => (room < LEAST_ROOM).then_some(Unfitness::DiskIsFull),
+            Ok(ShelfReply::Room { free, size }) => {
+                (free < LEAST_ROOM.min(size / 8)).then_some(Unfitness::DiskIsFull)
+            }
             Err(it) if it.kind() == io::ErrorKind::StorageFull => Some(Unfitness::DiskIsFull),
             _ => Some(Unfitness::DiskFails),
         };

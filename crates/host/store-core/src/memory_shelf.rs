@@ -158,7 +158,12 @@ impl Shelf for MemoryShelf {
         let labels = || volumes.values().map(|it| it.label.clone()).collect();
         let (volume, op) = match op {
             ShelfOp::Labels => return Ok(ShelfReply::Labels(labels())),
-            ShelfOp::Probe => return Ok(ShelfReply::Room(if *is_full { 0 } else { u64::MAX })),
+            ShelfOp::Probe => {
+                return Ok(ShelfReply::Room {
+                    free: if *is_full { 0 } else { u64::MAX },
+                    size: u64::MAX,
+                });
+            }
             ShelfOp::On(volume, op) => (volume, op),
         };
         *changes += u64::from(!matches!(op, VolumeOp::Look | VolumeOp::Read { .. }));

@@ -98,8 +98,13 @@ pub enum ShelfReply {
         /// The store may make more.
         is_writable: bool,
     },
-    /// How many more bytes the disk takes.
-    Room(u64),
+    /// The disk, in bytes.
+    Room {
+        /// How many more it takes.
+        free: u64,
+        /// How many it takes in all.
+        size: u64,
+    },
     /// What was read.
     Bytes(Bytes),
     /// The operation has no result.

@@ -152,7 +152,7 @@ impl DirShelf {
     }
 
     /// The file has no name, so that nobody who copies or removes the directory meets it.
-    fn probe(&self) -> io::Result<u64> {
+    fn probe(&self) -> io::Result<ShelfReply> {
         let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
         let file = match rustix::fs::openat(&self.root, ".", flags, Mode::RUSR) {
             // Some file systems, such as NFS, have no files without names.
@@ -164,8 +164,10 @@ impl DirShelf {
         };
         file.write_all_at(&[1; 4096], 0)?;
         file.sync_data()?;
-        let size = rustix::fs::fstatvfs(&self.root)?;
-        Ok(size.f_bavail.saturating_mul(size.f_frsize))
+        let disk = rustix::fs::fstatvfs(&self.root)?;
+        let [free, size] =
+            [disk.f_bavail, disk.f_blocks].map(|it| it.saturating_mul(disk.f_frsize));
+        Ok(ShelfReply::Room { free, size })
     }
 
     fn make(&self, volume: VolumeId) -> io::Result<Arc<VolumeShelf>> {
@@ -201,7 +203,7 @@ impl Shelf for DirShelf {
     fn run(&self, op: &ShelfOp) -> io::Result<ShelfReply> {
         let (volume, op) = match op {
             ShelfOp::Labels => return self.labels().map(ShelfReply::Labels),
-            ShelfOp::Probe => return self.probe().map(ShelfReply::Room),
+            ShelfOp::Probe => return self.probe(),
             ShelfOp::On(volume, op) => (volume, op),
         };
         let opened = || lock(&self.volumes).get(volume).cloned().ok_or(ErrorKind::NotFound);
@@ -310,7 +312,9 @@ impl VolumeShelf {
         }
         // An enclave's real user is not the one that owns its files.
         let access = rustix::fs::accessat(&self.dir, ".", Access::WRITE_OK, AtFlags::EACCESS);
-        Ok(ShelfReply::Files { files, is_writable: access.is_ok() })
+        // A kernel before 5.8 cannot say, which is no refusal.
+        let is_writable = matches!(access, Ok(()) | Err(Errno::NOSYS));
+        Ok(ShelfReply::Files { files, is_writable })
     }
 
     fn read(&self, file: FileName, offset: u64, length: usize, is_cold: bool) -> io::Result<Bytes> {

@@ -142,7 +142,7 @@ fn a_probe_leaves_no_trace_and_a_directory_that_takes_no_file_is_noticed() {
     obey_modes();
     let root = tempfile::tempdir().unwrap();
     let (shelf, _) = OpenShelf::at(root.path());
-    assert!(matches!(shelf.0.run(&ShelfOp::Probe), Ok(ShelfReply::Room(1..))));
+    assert!(matches!(shelf.0.run(&ShelfOp::Probe), Ok(ShelfReply::Room { free: 1.., .. })));
     assert_eq!(fs::read_dir(root.path()).unwrap().count(), 1);
     for (mode, is_writable) in [(0o555, false), (0o755, true)] {
         set_mode(root.path(), mode);

@@ -50,7 +50,7 @@ impl Shelf for StallingShelf {
     fn run(&self, op: &ShelfOp) -> io::Result<ShelfReply> {
         let (volume, op) = match op {
             ShelfOp::Labels => return Ok(ShelfReply::Labels(Vec::new())),
-            ShelfOp::Probe => return Ok(ShelfReply::Room(u64::MAX)),
+            ShelfOp::Probe => return Ok(ShelfReply::Room { free: u64::MAX, size: u64::MAX }),
             ShelfOp::On(volume, op) => (volume, op),
         };
         drop(self.0.1.wait_while(self.0.0.lock().unwrap(), |stalled| stalled.contains(volume)));
