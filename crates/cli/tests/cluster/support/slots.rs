@@ -19,6 +19,8 @@ impl Slot {
     /// Waits for a turn. A test that has one already shares it, so it can start a second mesh.
     pub fn take() -> Arc<Self> {
         OURS.with_borrow(Weak::upgrade).unwrap_or_else(|| {
+            // The meshes of one process need more than the usual 1,024 descriptors together.
+            tallyguard_daemon::raise_file_limit().unwrap();
             let cores = std::thread::available_parallelism().unwrap().get();
             let limit = (cores / CORES_PER_TEST).max(1);
             *FREED.wait_while(TAKEN.lock().unwrap(), |taken| *taken >= limit).unwrap() += 1;
