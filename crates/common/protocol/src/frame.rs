@@ -7,7 +7,7 @@ use crate::ids::{Lineage, Mac, MachineTag, OwnerId, ProgramId, VolumeId, prefix}
 use crate::keys::{CellSecret, Secret};
 use crate::manifest::STORE_PROGRAM;
 use crate::record::{Command, Sender, VolumeState};
-use crate::revoked_page::RevokedPage;
+use crate::revoked_page::{RevocationsFrom, RevokedPage};
 use crate::signed::Untrusted;
 use crate::token::AttestedLaunch;
 use crate::wire::{self, Malformed};
@@ -65,6 +65,14 @@ pub struct Request {
     /// Never repeats within a launch, whose keys are its own, so it is the request's nonce.
     pub serial: u64,
     pub command: Command,
+}
+
+impl Request {
+    /// None unless it is a store's question about revoked machines.
+    pub fn asks_for_revocations(&self) -> Option<RevocationsFrom> {
+        RevocationsFrom::of_volume(self.caller.volume)
+            .filter(|_| self.command == Command::HeadForStore)
+    }
 }
 
 /// A request whose MAC has been checked. Only [`SessionRoot::open_request`] makes one.

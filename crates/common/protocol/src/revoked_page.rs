@@ -3,9 +3,7 @@
 //! A node of release 0.7 takes a command that it does not know for a forgery. So the question travels as the reading
 //! of a volume that no name hashes to, which such a node calls unknown.
 
-use crate::frame::Request;
 use crate::ids::{MachineTag, VolumeId, prefix};
-use crate::record::Command;
 use serde::{Deserialize, Serialize};
 
 const QUESTION_MARK: [u8; 8] = *b"revoked?";
@@ -32,11 +30,6 @@ impl RevocationsFrom {
 
     pub fn of_volume(volume: VolumeId) -> Option<Self> {
         volume.0.strip_prefix(&QUESTION_MARK).map(|tag| Self(MachineTag(prefix(tag))))
-    }
-
-    pub fn of_request(request: &Request) -> Option<Self> {
-        (request.command == Command::HeadForStore)
-            .then(|| Self::of_volume(request.caller.volume))?
     }
 
     /// `revoked` may be in any order.

@@ -10,6 +10,7 @@ use crate::ids::Hash;
 use crate::keys::{CellSecret, Secret, SigningKey};
 use crate::limits::Limits;
 use crate::manifest::{Manifest, Program, Role, SignedManifest};
+use crate::record::Command;
 use crate::signed::{Signed, Statement};
 use crate::token::{Credentials, Enrolment, Machine};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -223,6 +224,12 @@ impl Testbed {
 pub fn authenticated(request: Request) -> AuthenticatedRequest {
     let sessions = SessionRoot::new(&CellSecret::new(Secret::from_bytes([0; 32])));
     let mut frame = Vec::new();
-    sessions.session(request.caller).seal_request(request.serial, request.command, &mut frame);
+    let Request { caller, serial, command } = request;
+    match command {
+        Command::HeadForStore => {
+            sessions.store_session(caller).seal_head_for_store(serial, caller.volume, &mut frame)
+        }
+        _ => sessions.session(caller).seal_request(serial, command, &mut frame),
+    };
     sessions.open_request(&frame).unwrap().0
 }

@@ -56,7 +56,6 @@ use tallyguard_protocol::frame::{Answer, Request};
 use tallyguard_protocol::ids::{Lineage, MemberId, SeatId, VolumeId};
 use tallyguard_protocol::order::OrderRefused;
 use tallyguard_protocol::record::{Command, Record, VolumeState};
-use tallyguard_protocol::revoked_page::RevocationsFrom;
 
 /// Where every cell identity's log begins, as a snapshot. A state before it is an empty joiner's.
 pub(crate) const FIRST_INDEX: u64 = 1;
@@ -249,7 +248,7 @@ impl StateMachine {
     /// What the sender of `request` is told, once its entry has been applied.
     pub fn answer(&self, request @ Request { caller, command, .. }: &Request) -> Answer {
         // The list is no secret, and a store that is shut out must still keep a thief out.
-        if let Some(question) = RevocationsFrom::of_request(request) {
+        if let Some(question) = request.asks_for_revocations() {
             return Answer::Revocations(question.answer(self.state.floors.revoked.iter().copied()));
         }
         let row = self.row(caller.volume);

@@ -13,7 +13,6 @@ use tallyguard_protocol::head_reader::{HeadReader, ReadHead, StoreRefusal};
 use tallyguard_protocol::ids::{MachineTag, VolumeId};
 use tallyguard_protocol::keys::CellSecret;
 use tallyguard_protocol::record::{Command, Record, VolumeState};
-use tallyguard_protocol::revoked_page::RevocationsFrom;
 use tallyguard_protocol::store_settings::HostBriefing;
 use tallyguard_protocol::testbed::{PaperCell, Testbed};
 
@@ -58,7 +57,7 @@ impl Cell {
             Kind::Request => {
                 let (request, reply_to) = self.sessions.open_request(body).ok()?;
                 let unknown = Answer::VolumeState(VolumeState::Unknown);
-                let answer = match RevocationsFrom::of_request(&request).zip(self.revoked.clone()) {
+                let answer = match request.asks_for_revocations().zip(self.revoked.clone()) {
                     Some((from, revoked)) => {
                         Answer::Revocations(from.answer(revoked.into_iter().rev()))
                     }
