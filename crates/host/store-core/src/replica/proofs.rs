@@ -6,7 +6,7 @@
 use super::{DiskTask, Replica};
 use crate::surroundings::Surroundings;
 use crate::{LinkNumber, VolumeOp};
-use std::collections::BTreeMap;
+use std::collections::btree_map::{BTreeMap, Entry};
 use tallyguard_copies::{ChangedZones, FromStore};
 use tallyguard_layout::{FileName, Listed, Witness, counter_of};
 use tallyguard_protocol::copied_volume::CopiedVolume;
@@ -65,8 +65,8 @@ impl Replica {
 
     /// If the disk fails at that, the log keeps its first name.
     fn keep_proof(&mut self, log: FileName, around: &mut Surroundings) {
-        if !self.proofs.logs.contains_key(&log) {
-            self.proofs.logs.insert(log, false);
+        if let Entry::Vacant(entry) = self.proofs.logs.entry(log) {
+            entry.insert(false);
             self.submit(DiskTask::KeepProof(log), VolumeOp::KeepProof(log), around);
         }
     }
