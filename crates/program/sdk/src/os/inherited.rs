@@ -125,7 +125,7 @@ impl InheritedFiles {
         if self.files.is_empty() || self.markers.len() >= MAX_MARKERS {
             return Ok(self.clone());
         }
-        let marker = create(&self.dir, &self.tag, MARKER).map(|it| it.0);
+        let marker = create(&self.dir, &self.tag, MARKER);
         let (directory, mut are_stored) = (self.dir.prepare_sync()?, true);
         let synced = self.for_each_file(|name, read, file| {
             is_stored(name, read, file).map(|it| are_stored &= it)
@@ -133,7 +133,7 @@ impl InheritedFiles {
         let synced = synced.and_then(|()| directory.sync());
         let is_sound = are_stored && synced.as_ref().err().is_none_or(|it| it.kind() == CHANGED);
         match marker {
-            Ok(marker) if is_sound => self.dir.remove_if_present(&marker)?,
+            Ok((marker, _open)) if is_sound => self.dir.remove_if_present(&marker)?,
             // No file can be replaced without one.
             Err(error) if !are_stored => return Err(error),
             _ => {}
