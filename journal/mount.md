@@ -47,6 +47,9 @@ that could have a successor: a full one, or one that begins within a page and en
 | The same for overwrites | Each would need its old blocks kept. PostgreSQL and SQLite already expect a cut there. |
 | The same for appends through the cache | Their call does not tell where it began. A later piece could be taken for the first, and a finished write would then be taken back. |
 
+A write that returns short must keep its part. So the call's end allows for the limit on a file's size, and a sync by the same thread keeps what a bad buffer has cut.
+With `O_SYNC` the kernel sends such a sync for a writer that was killed, too. If the file server takes that in the instant before the kernel withdraws it, the cut write stays, as on any disk.
+
 Whole pages and short appends ask nothing, so PostgreSQL's writes and those of Redis's first log do not. Any other write that crosses a page at a file's end costs one round trip to the first process.
 For 5,000 bytes that was 75 to 172 µs a write against 56 to 183, in three runs on a machine too crowded to tell them apart.
 

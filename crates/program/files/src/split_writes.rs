@@ -65,7 +65,9 @@ impl SplitWrites {
         };
         let begun = self.unfinished().remove(&file);
         let begun = begun.filter(|it| (it.thread, it.next) == (thread, bytes.start));
-        if !may_be_split && begun.is_none_or(|it| bytes.end >= it.end) {
+        // The cache also ends a piece where the caller's memory has to be fetched.
+        let goes_on = route == PieceRoute::Placed && begun.is_some_and(|it| bytes.end < it.end);
+        if !may_be_split && !goes_on {
             return Ok(None);
         }
         let former_size = files.attributes(file)?.size;
@@ -73,8 +75,8 @@ impl SplitWrites {
             return Ok(None);
         }
         let Some(call) = (self.find_call)(thread).map_err(Error::from)? else { return Ok(None) };
-        let is_first = route == PieceRoute::DirectAppend && is_full || call.offset == bytes.start;
-        let end = bytes.start.saturating_add(call.length);
+        let is_first = route == PieceRoute::DirectAppend || call.offset == bytes.start;
+        let end = call.end_from(bytes.start);
         let new = is_first.then_some(SplitWrite { thread, call, former_size, next: 0, end });
         let write = begun.filter(|it| it.call == call).or(new).filter(|it| bytes.end < it.end);
         self.unfinished().extend(write.map(|it| (file, SplitWrite { next: bytes.end, ..it })));

@@ -98,7 +98,7 @@ fn redis_by_itself_keeps_its_writes_though_the_host_saves_only_the_first_piece_o
 }
 
 #[test]
-fn the_part_of_a_write_that_has_returned_short_stays_once_it_is_synced() {
+fn a_write_that_has_returned_short_keeps_its_part() {
     if !can_mount_with(&["perl"]) {
         return;
     }
@@ -106,11 +106,16 @@ fn the_part_of_a_write_that_has_returned_short_stays_once_it_is_synced() {
     let shell = |script: &str| {
         run(&mut shell_on(&mesh, &mesh.scratch("disk"), &["perl", "stat"], script)).ok().stderr
     };
-    let write = r#"open F, ">>", $ARGV[0]; syswrite F, "x" x 3e6; syscall 0 + pop, fileno F"#;
-    let (sync, other) = (libc::SYS_fsync, libc::SYS_getpid);
+    // One meets the limit on a file's size. The other meets a page that cannot be read, and is synced.
+    let (map, protect, write, sync) =
+        (libc::SYS_mmap, libc::SYS_mprotect, libc::SYS_write, libc::SYS_fsync);
+    let (access, kind) = (libc::PROT_READ, libc::MAP_PRIVATE | libc::MAP_ANON | libc::MAP_POPULATE);
     shell(&format!(
-        "ulimit -f 2048; perl -e '{write}' synced {sync}; perl -e '{write}' unsynced {other}"
+        r#"perl -e 'open F, ">faulted"; $at = syscall {map}, 0, 3 << 20, {access}, {kind}, -1, 0;
+            syscall {protect}, $at + (2 << 20), 1 << 20, 0;
+            syscall {write}, fileno F, $at, 3 << 20; syscall {sync}, fileno F'
+        ulimit -f 2048; perl -e 'open F, ">limited"; syswrite F, "x" x 3e6'"#
     ));
-    let sizes = shell("stat -c '%n %s' synced unsynced");
-    assert!(sizes.contains("synced 2097152\nunsynced 0\n"), "{sizes}");
+    let sizes = shell("stat -c '%n %s' faulted limited");
+    assert!(sizes.contains("faulted 2097152\nlimited 2097152\n"), "{sizes}");
 }
