@@ -1,9 +1,8 @@
 //! A client's side: it checks who answers, and then lends its key to local connections.
 
 use crate::connection_threads::accept_for_ever;
-use crate::holding::PIECE;
 use crate::opening::{GateRequest, parse_status, read_head};
-use crate::tunnel::{flush_on_close, pass_requests, reset_on_close};
+use crate::tunnel::{PIECE, flush_on_close, pass_requests, reset_on_close};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,12 +1,11 @@
 //! The rule of the gate: nothing that the program has said leaves before a later round.
 
-use crate::tunnel::LostRequests;
+use crate::tunnel::{LostRequests, PIECE};
 use std::io;
 use tallyguard_files::Acks;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
 
-pub(crate) const PIECE: usize = 64 << 10;
 /// One connection's pieces share rounds, up to this many.
 const MAX_HELD: usize = 16;
 

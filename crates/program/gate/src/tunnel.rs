@@ -1,12 +1,13 @@
 //! How a tunnel ends, at the gate and at the proxy: in an orderly way only if both directions did.
 
-use crate::holding::PIECE;
 use rustix::net::sockopt::set_socket_linger;
 use std::io::{self, ErrorKind};
 use std::os::fd::AsFd;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::watch;
+
+pub(crate) const PIECE: usize = 64 << 10;
 
 /// From now on closing `socket` resets it, even if this process is killed. A listener passes that on.
 pub(crate) fn reset_on_close(socket: impl AsFd) -> io::Result<()> {
