@@ -16,5 +16,6 @@ replacement copies the stopped store's directory. [When a volume has healed](../
 **Cost.** After a lost disk, each volume of the group needs one launch or 16,384 writes before `--fewer-than 3` passes. A store has one more file and thread, one append
 for each claim, and at most one more sync a second. Tools send a new kind of message.
 
-**What failed.** An empty disk that first sees the present epoch is no proof of a loss. A new volume's third store, and a drain's new host, often read the head only after
+**What failed.** The history was at first kept open for writing, so a store's disk could not be remounted read-only.
+An empty disk that first sees the present epoch is no proof of a loss. A new volume's third store, and a drain's new host, often read the head only after
 the claim.

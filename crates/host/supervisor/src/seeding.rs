@@ -57,9 +57,10 @@ pub fn seed(
         [format!(".{volume}.seed"), volume.to_string()].map(|it| store_dir.join(it));
     create_dir(&drafts)?;
     for name in &names {
-        let (from, draft) = (disk.join(name), drafts.join(name));
+        let (from, draft) = (disk.join(name), drafts.join(format!("{name}.draft")));
         fs::copy(&from, &draft).with_context(|| format!("cannot copy {from:?}"))?;
         File::open(&draft)?.sync_all()?;
+        fs::rename(draft, drafts.join(name))?;
     }
     create_dir(&target)?;
     names.iter().try_for_each(|name| fs::rename(drafts.join(name), target.join(name)))?;

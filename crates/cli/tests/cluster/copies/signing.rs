@@ -17,7 +17,10 @@ pub fn json_of(mesh: &Mesh, words: &str) -> Value {
 
 pub fn edit_config(mesh: &Mesh, edit: impl FnOnce(String) -> String) {
     let path = mesh.dir.join("tallyguard.toml");
-    std::fs::write(&path, edit(std::fs::read_to_string(&path).unwrap())).unwrap();
+    // A launch may be reading it.
+    let draft = mesh.scratch("tallyguard.toml");
+    std::fs::write(&draft, edit(std::fs::read_to_string(&path).unwrap())).unwrap();
+    std::fs::rename(draft, path).unwrap();
 }
 
 #[test]

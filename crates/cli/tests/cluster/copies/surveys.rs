@@ -125,24 +125,23 @@ fn neither_an_unlaunched_volume_nor_one_of_a_lost_cell_holds_up_the_others() {
     let mesh = Local::start(|options| {
         (options.cells, options.hosts) = (vec![CellPlan::new(3, 0); 2], 6);
     });
-    let create = |stem: &str, cell: &str| {
-        let name = in_dir(&mesh, "mesh", &format!("volume name {stem} --cell {cell}")).ok().stdout;
-        sign(&mesh, &format!("--volume {} --new --copies 3 --space 1GiB", name.trim())).ok();
-        name.trim().to_owned()
-    };
-    let [kept, lost, unlaunched] =
-        [("a", "main"), ("b", "cell1"), ("c", "main")].map(|it| create(it.0, it.1));
-    for name in [&kept, &lost] {
+    for (name, cell) in [("kept", "main"), ("lost", "cell1"), ("unlaunched", "main")] {
+        sign(&mesh, &format!("--volume {name} --cell {cell} --new --copies 3 --space 1GiB")).ok();
+    }
+    for name in ["kept", "lost"] {
         kv_on(&mesh, name, 1).put("key", "value");
         await_copies(&mesh, name, 3);
     }
     mesh.local.nodes().iter().filter(|node| node.cell == 1).for_each(|node| node.kill());
     in_dir(&mesh, "mesh", "cell give-up --cell cell1 --lost --yes").ok();
-    let count = json_of(&mesh, "volume copies --fewer-than 3");
-    assert_eq!((&count["counted"], &count["volumes"]), (&json!(1), &json!([])));
+    assert_eq!(json_of(&mesh, "volume copies unlaunched")["state"], "live");
+    let count = eventually("no volume is listed", || {
+        Some(json_of(&mesh, "volume copies --fewer-than 3")).filter(|it| it["volumes"] == json!([]))
+    });
+    assert_eq!(count["counted"], 1);
     in_dir(&mesh, "mesh", "stores safe-to-stop host-0 --wait").ok();
     drain(&mesh, "host-0");
-    assert_eq!(outdated(&mesh), json!([kept, unlaunched]));
+    assert_eq!(outdated(&mesh), json!(["kept", "unlaunched"]));
 }
 
 #[test]

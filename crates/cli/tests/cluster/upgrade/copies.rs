@@ -1,8 +1,10 @@
-//! Copies, in a mesh that still has nodes of release 0.6.
+//! Copies, in a mesh that still has nodes of release 0.6 or stores of 0.7.
 
 use super::running::{assert_says, await_level, binary_of, rehearse};
 use crate::runbooks::{BALANCE, CELLS, RUNBOOKS};
 use crate::support::rehearsal::blocks;
+use crate::support::{Mesh, Process, Program, eventually, run};
+use std::process::Command;
 use tallyguard_node_core::LEVEL;
 use tallyguard_ops::MeshDir;
 use tallyguard_ops::files::document::Document;
@@ -21,6 +23,26 @@ give_copies() {
   tallyguard manifest program --name kv --image new/tallyguard --security-version 1 --out copied \
     --copies 3 --space 1GiB "$@" -- enclave kv 2>&1
 }"#;
+
+#[test]
+fn stores_of_release_0_7_are_counted_and_named_as_unable_to_tell_of_a_lost_disk() {
+    let Some(release) = binary_of("0.7") else { return };
+    let mesh = Mesh::empty();
+    let old = |words: &str| {
+        let mut command = Command::new(&release);
+        command.args(words.split(' ')).arg(&mesh.dir);
+        command
+    };
+    let _dev = Process::spawn(&mut old("dev --nodes 3 --hosts 3 --dir")).expect_ready();
+    let mut kv = old("run kv --volume ledger --copies 3 --machine host-0 --timeout 60 --mesh");
+    Program::start(&mut kv).booted().put("key", "value");
+    let count = eventually("the volume has three copies", || {
+        let count = run(&mut mesh.command(&["volume", "copies", "--fewer-than", "3"])).ok();
+        count.stdout.starts_with("0 of 1").then_some(count)
+    });
+    assert_says(&count.stderr, "of release 0.7", 1);
+    run(&mut mesh.command(&["stores", "safe-to-stop", "host-0", "--wait", "--timeout=60"])).ok();
+}
 
 #[test]
 fn no_volume_with_copies_is_signed_for_a_cell_with_older_nodes_or_moved_to_one() {
