@@ -29,3 +29,9 @@ volumes that every store has forgotten. `Survey` asks each store of a *line*, wh
 
 A manifest that was signed elsewhere and never launched is in no store, so only a merge reveals it. A volume that the register lacks altogether is not
 checked when a newer key first signs it, and only the enclave's rule protects it then.
+
+## Cost
+
+A count has three more round trips to each store, and one more for each 64 volumes. Over 256 volumes on six hosts, `volume copies --fewer-than 3` took 0.28 to
+0.33 s in 0.7 and 0.33 to 0.39 s now, with 0.21 and 0.25 s of CPU. That is four runs each, on a shared machine at a load of 60, and the new build was the
+less optimised. `stores outdated` now counts every volume of a group that has ever changed, so it and a second `stores plan` need those volumes' cells.
