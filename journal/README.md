@@ -160,6 +160,8 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [A group never goes back](group-order.md) | Which of two signed groups is the later, when keys change too? |
 | | [When a store counts](store-fitness.md) | How does a store know that it could give the next receipt, and which files has it hashed? |
 | | [Stores and revoked hosts](stores-and-revocations.md) | How do stores learn of a revocation, and how is a thief's receipt made worthless without telling programs? |
+| | [One survey](one-survey.md) | What do counts, drains and stops rest on, if not one directory's register? |
+| | [When a volume has healed](when-a-volume-has-healed.md) | How can a tool know that a lost disk's receipts are void? |
 | | [Noticing lost writes in a group of six](lost-writes-among-spares.md) | Which stores must a boot hear after a recovery? |
 | | [The disk over stores](disk-over-stores.md) | How does a program write to, boot from and take over through its stores, and what does a write cost? |
 | | [What a write costs a store](store-threads.md) | Where do its CPU and wake-ups go, and which thread should use the disk? |
