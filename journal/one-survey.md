@@ -9,7 +9,7 @@ with one lost or unlaunched volume (Z462).
 ## The rule
 
 The stores say which volumes they keep, the cells give the heads, and two zones say which group a head names. The register supplies names, and the
-volumes that every store has forgotten. `Survey` asks each store of a *line*, which is a current group and all that it has replaced, over one link.
+volumes that every store has forgotten. `StoreSurvey` asks each store of a *line*, which is a current group and all that it has replaced, over one link.
 
 ## Options
 

@@ -12,7 +12,7 @@ use tallyguard_ops::stores::hosts::StoreHosts;
 use tallyguard_ops::stores::plan::StorePlan;
 use tallyguard_ops::stores::planner::{self, Replanning};
 use tallyguard_ops::stores::signing::{GroupLoads, capacity_of};
-use tallyguard_ops::stores::survey::Survey;
+use tallyguard_ops::stores::survey::StoreSurvey;
 use tallyguard_ops::stores::{outdated, stopping};
 use tallyguard_ops::waiting::retry;
 use tallyguard_ops::{MeshDir, invalid};
@@ -121,7 +121,7 @@ fn plan(mesh: &MeshDir, timeout: Duration, output: OutputMode) -> Result<()> {
 
 fn list_outdated(mesh: &MeshDir, timeout: Duration, output: OutputMode) -> Result<()> {
     let plan = &StorePlan::read(&mesh.path)?;
-    let outdated = outdated::of_groups(Survey { mesh, plan, timeout }, |_| true)?;
+    let outdated = outdated::of_groups(StoreSurvey { mesh, plan, timeout }, |_| true)?;
     outdated
         .iter()
         .filter_map(CopyCount::problem)
@@ -138,7 +138,7 @@ fn safe_to_stop(
 ) -> Result<()> {
     let machines = names.iter().map(|name| mesh.machine(name)).collect::<Result<Vec<_>>>()?;
     let plan = &StorePlan::read(&mesh.path)?;
-    let counts = stopping::check_is_safe(Survey { mesh, plan, timeout }, &machines)?;
+    let counts = stopping::check_is_safe(StoreSurvey { mesh, plan, timeout }, &machines)?;
     let serves = |count: &&CopyCount| count.owner().is_some_and(|it| machines.contains(&it));
     let serving = Vec::from_iter(counts.iter().filter(serves).map(|count| &count.volume.name));
     let mut text = format!("it is safe: {} volumes have copies in two other zones", counts.len());

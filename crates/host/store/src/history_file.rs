@@ -127,7 +127,7 @@ impl Histories {
     }
 
     /// Runs until the store ends. It writes the whole file again if that fails, is removed, or has grown long.
-    fn keep_saving(mut self, dir: &Dir, mut open: Option<(File, usize)>, changes: &Changes) {
+    fn keep_saving(mut self, dir: &Dir, mut open: Option<(File, usize)>, changes: &HistoryChanges) {
         loop {
             let (sync_at, mut is_synced) = (Instant::now() + SYNC_INTERVAL, true);
             while let Some(wait) = sync_at.checked_duration_since(Instant::now()) {
@@ -158,7 +158,7 @@ fn append(dir: &Dir, bytes: &[u8]) -> io::Result<()> {
     file.write_all_at(bytes, file.metadata()?.len())
 }
 
-type Changes = mpsc::Receiver<HistoryEntry>;
+type HistoryChanges = mpsc::Receiver<HistoryEntry>;
 
 /// The histories of a running store.
 pub(crate) struct StoreHistory {

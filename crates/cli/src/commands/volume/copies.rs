@@ -9,7 +9,7 @@ use tallyguard_ops::files::config::ByteSize;
 use tallyguard_ops::stores::counting::{self, CopyCount, CountedHead, CountedStore, OldReceipts};
 use tallyguard_ops::stores::hosts::StoreHosts;
 use tallyguard_ops::stores::plan::StorePlan;
-use tallyguard_ops::stores::survey::{Survey, SurveyDepth};
+use tallyguard_ops::stores::survey::{StoreSurvey, SurveyDepth};
 use tallyguard_ops::{MeshDir, unavailable};
 use tallyguard_protocol::group::COPIES;
 
@@ -28,7 +28,7 @@ pub struct Args {
 
 pub fn run(mesh: &MeshDir, args: Args, timeout: Duration, output: OutputMode) -> Result<()> {
     let (hosts, plan) = (StoreHosts::of(mesh)?, &StorePlan::read(&mesh.path)?);
-    let survey = Survey { mesh, plan, timeout };
+    let survey = StoreSurvey { mesh, plan, timeout };
     if let Some(name) = &args.name {
         let volume = counting::registered_with_copies(mesh, name)?;
         let count = survey.volumes(vec![volume])?.remove(0);

@@ -9,7 +9,7 @@ use crate::records::register::{Home, Register, RegisteredCopies, SignedCopies};
 use crate::stores::counting::NamedGroup;
 use crate::stores::plan::StorePlan;
 use crate::stores::signing::{CopiesWanted, GroupChooser, store_floors};
-use crate::stores::survey::Survey;
+use crate::stores::survey::StoreSurvey;
 use crate::{MeshDir, invalid, unavailable};
 use anyhow::Result;
 use std::collections::{BTreeMap, BTreeSet, btree_map};
@@ -95,7 +95,7 @@ pub(super) fn check(
         }
     }
     let plan = StorePlan::read(&mesh.path)?;
-    let survey = Survey { mesh, plan: &plan, timeout: hints.timeout };
+    let survey = StoreSurvey { mesh, plan: &plan, timeout: hints.timeout };
     check_await_their_copies(survey, going_back)?;
     check_have_no_later_group(survey, with_newer_key)?;
     for group in groups {
@@ -111,7 +111,7 @@ pub(super) fn check(
 }
 
 /// A volume that was signed with copies gets a manifest with one only while its data is still on one disk.
-fn check_await_their_copies(survey: Survey, volumes: Vec<RegisteredCopies>) -> Result<()> {
+fn check_await_their_copies(survey: StoreSurvey, volumes: Vec<RegisteredCopies>) -> Result<()> {
     for count in survey.volumes(volumes)? {
         let count = count.unless_problem()?;
         let name = &count.volume.name;
@@ -132,7 +132,7 @@ fn check_await_their_copies(survey: Survey, volumes: Vec<RegisteredCopies>) -> R
 /// A program of release 0.7 lets a newer key take its volume to any group, even back to hosts that were drained.
 /// So does a later one, if the old key is retired. A new key therefore signs only once the heads show that this
 /// directory's plan is not behind.
-fn check_have_no_later_group(survey: Survey, volumes: Vec<RegisteredCopies>) -> Result<()> {
+fn check_have_no_later_group(survey: StoreSurvey, volumes: Vec<RegisteredCopies>) -> Result<()> {
     for count in survey.volumes(volumes)? {
         let name = &count.volume.name;
         match (count.named, count.problem()) {

@@ -4,7 +4,7 @@ use super::Merge;
 use crate::records::register::{Register, RegisterEntry, RegisteredCopies, SignedCopies};
 use crate::stores::counting::NamedGroup;
 use crate::stores::plan::StorePlan;
-use crate::stores::survey::Survey;
+use crate::stores::survey::StoreSurvey;
 use crate::volumes::trails::{self, Trail};
 use crate::{MeshDir, invalid};
 use anyhow::Result;
@@ -89,7 +89,7 @@ impl RivalGroups {
     /// Reads the heads of the volumes that [`Self::choose`] could not decide. Returns whether there were any.
     pub fn ask_the_heads(&mut self, mesh: &MeshDir, timeout: Duration) -> Result<bool> {
         let disputed = std::mem::take(&mut self.disputed);
-        for count in (Survey { mesh, plan: &self.plan, timeout }).volumes(disputed.concat())? {
+        for count in (StoreSurvey { mesh, plan: &self.plan, timeout }).volumes(disputed.concat())? {
             if matches!(count.named, NamedGroup::Planned(_)) {
                 self.verdicts.insert(count.volume.name, count.volume.copies);
             }

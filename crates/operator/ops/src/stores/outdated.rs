@@ -4,13 +4,16 @@
 //! out. So a volume has left a group when its head says so, whatever has been signed since.
 
 use super::counting::{CopyCount, CountedHead, NamedGroup};
-use super::survey::{Survey, SurveyDepth};
+use super::survey::{StoreSurvey, SurveyDepth};
 use anyhow::Result;
 use tallyguard_protocol::group::StoreGroup;
 
 /// The volumes that must still be signed or launched for one of the `wanted` current groups, in the order of
 /// their names.
-pub fn of_groups(survey: Survey, wanted: impl Fn(&StoreGroup) -> bool) -> Result<Vec<CopyCount>> {
+pub fn of_groups(
+    survey: StoreSurvey,
+    wanted: impl Fn(&StoreGroup) -> bool,
+) -> Result<Vec<CopyCount>> {
     let depth = |group: &StoreGroup| match survey.plan.predecessor(group) {
         _ if !wanted(group) => SurveyDepth::Nothing,
         None => SurveyDepth::Names,

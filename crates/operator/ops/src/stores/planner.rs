@@ -8,7 +8,7 @@ use super::hosts::{StoreHost, StoreHosts};
 use super::outdated;
 use super::plan::StorePlan;
 use super::signing::GroupLoads;
-use super::survey::Survey;
+use super::survey::StoreSurvey;
 use super::zones::GroupZones;
 use crate::MeshDir;
 use crate::files::spelling;
@@ -46,7 +46,7 @@ pub fn replan(mesh: &MeshDir, timeout: Duration) -> Result<Replanning> {
     let changing =
         plan.current().filter(|it| !GroupZones::of(it, &listed).unsound(&staying).is_empty());
     let mut laggards = GroupLaggards::from_iter(changing.map(|group| (group.number, 0)));
-    let survey = Survey { mesh, plan, timeout };
+    let survey = StoreSurvey { mesh, plan, timeout };
     for count in outdated::of_groups(survey, |group| laggards.contains_key(&group.number))? {
         let signed = count.volume.copies.group;
         *laggards.entry(plan.latest(signed)?.number).or_default() += 1;

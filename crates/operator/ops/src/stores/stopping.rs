@@ -1,7 +1,7 @@
 //! Whether volumes could go on without some hosts.
 
 use super::counting::{CopyCount, CountedHead, CountedStore, NamedGroup, zones_of};
-use super::survey::{Survey, SurveyDepth};
+use super::survey::{StoreSurvey, SurveyDepth};
 use crate::unavailable;
 use anyhow::Result;
 use std::collections::BTreeSet;
@@ -12,7 +12,7 @@ use tallyguard_protocol::ids::PublicKey;
 const ZONES_NEEDED: usize = 2;
 
 /// The volumes that these machines may keep. It fails unless each could write and boot without them.
-pub fn check_is_safe(survey: Survey, machines: &[PublicKey]) -> Result<Vec<CopyCount>> {
+pub fn check_is_safe(survey: StoreSurvey, machines: &[PublicKey]) -> Result<Vec<CopyCount>> {
     let has_one = |group: &StoreGroup| machines.iter().any(|&it| group.zone_of(it).is_some());
     let depth = |current: &StoreGroup| match survey.plan.line(current).any(has_one) {
         true => SurveyDepth::Copies,

@@ -24,7 +24,7 @@ const HOW_TO_MERGE: &str =
     "merge in the mesh directory that signed it, with `tallyguard config merge --trust`";
 
 #[derive(Clone, Copy)]
-pub struct Survey<'a> {
+pub struct StoreSurvey<'a> {
     pub mesh: &'a MeshDir,
     pub plan: &'a StorePlan,
     pub timeout: Duration,
@@ -39,7 +39,7 @@ pub enum SurveyDepth {
     Copies,
 }
 
-impl<'a> Survey<'a> {
+impl<'a> StoreSurvey<'a> {
     /// Counts these volumes, in the order of their names.
     pub fn volumes(self, volumes: Vec<RegisteredCopies>) -> Result<Vec<CopyCount>> {
         let mut counts = Vec::new();
