@@ -22,3 +22,5 @@ grows as it deletes, and a statement that does not write to the sealed database 
 **What its tester tried.** X331's script passes. But updates that only shorten a word, in a program that is launched again after each failure, now use up all the room for deletions (X445).
 
 Since X493 the transaction must also delete a row. So the script's last case, a lone `UPDATE` that frees no page, is refused.
+
+Since release 0.8 that `UPDATE` is taken on a disk that the volume has filled itself, as is any write that adds nothing. [The rule for room](../room.md) keeps enough for the checkpoints that they need.

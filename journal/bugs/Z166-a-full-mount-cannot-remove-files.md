@@ -10,4 +10,5 @@ Found by: filling the disk under a mount
 **Fix.** Each call counts the data and names that it adds and deletes, and a commit that adds no more than it deletes is marked as a deletion. Inodes and the
 record of the output are only ever replaced, so they count as nothing.
 
-**Left.** A volume that has not spilled keeps no file in reserve. If others take the last byte of its disk, it can write nothing, like any small volume.
+**The rest, in release 0.8.** A volume that had not spilled kept no file in reserve, so it could not delete once others had taken the last byte of its disk. From 1 MiB of data on, it now holds 2 MiB. The test is
+`a_small_volume_deletes_though_others_fill_its_disk_between_its_launches`. A smaller one holds none, since thousands may share a disk. That is a known issue.

@@ -14,3 +14,5 @@ Each time, a sort or a slow cursor was open. The next launch booted with every a
 descriptor or a permission now gives up its segment, and tries again after a pause of its own. Merges go on meanwhile. Writes are refused, or wait, as they do behind a slow spill. A close or a destroy still ends with `io`.
 
 **Test.** `nor_does_a_spill_and_no_write_is_lost_meanwhile`. The fills with `dd` were not repeated.
+
+**The rest, in release 0.8.** A close or a destroy leaves such a spill to the next launch, and succeeds. The test is `a_close_or_a_destroy_leaves_a_spill_that_lacks_room`.

@@ -20,6 +20,7 @@ their deletions take the room that they would take in one launch. On the same tm
 - A volume could spill as soon as its disk has room for only a few more copies, and so come under the rules of large volumes. But the host reports that room, and could then make any volume show which blocks it reads.
   The least reserve is also 12 MiB, which the disks that meet this bug often lack.
 
-So the room for deletions is still finite for a volume that has not spilled, and the known issues say so.
+So the room for deletions was still finite in release 0.7: after 118 deletions of one row, a full volume could never write again. Release 0.8 takes the second choice after all. Under
+[its rule](../room.md) a checkpoint always fits a disk that the volume has filled itself, though that room is not held against others. The test is `a_small_volume_that_is_full_overwrites_and_deletes_without_end`.
 
 **Tests.** `launches_that_each_delete_a_key_take_no_more_room_than_one_would`, and one with crashes beside it.

@@ -91,11 +91,11 @@ fn a_program_that_keeps_dying_in_its_checkpoints_stays_within_three_times_its_da
 fn launches_on_a_full_disk_boot_leave_nothing_behind_and_go_on_once_there_is_room() {
     let mesh = Dev::start(&["--nodes", "3"]);
     let Some(small) = SmallDisk::mount(&mesh.scratch("small"), 72) else { return };
-    fs::write(small.path.join("filler"), vec![0; 20 << 20]).unwrap();
     let (disk, value) = (small.path.join("disk"), "x".repeat(512 << 10));
     let mut kv = mesh.kv("large", &disk).booted();
     (0..48).for_each(|key| _ = kv.put(&key.to_string(), &value));
     drop(kv);
+    fs::write(small.path.join("filler"), vec![0; 30 << 20]).unwrap();
 
     for _ in 0..12 {
         let mut kv = mesh.kv("large", &disk).booted();
@@ -103,10 +103,10 @@ fn launches_on_a_full_disk_boot_leave_nothing_behind_and_go_on_once_there_is_roo
         let mut answers =
             (0..100).map(|_| kv.call(json!({"op": "put", "key": "0", "value": value})));
         let failure = answers.find(|answer| answer["ok"] == false).unwrap();
-        assert!(failure["message"].as_str().unwrap().contains("No space left"), "{failure}");
-        assert_eq!(kv.finish(), Some(1));
+        assert!(failure["message"].as_str().unwrap().contains("disk is too full"), "{failure}");
+        assert_eq!(kv.finish(), Some(0));
         let files = lengths(&disk);
-        let checkpoints = files.keys().filter(|it| it.extension().unwrap() == "checkpoint");
+        let checkpoints = files.keys().filter(|it| it.extension() == Some("checkpoint".as_ref()));
         assert!(checkpoints.count() <= 1 && files.len() <= 17, "{files:#?}");
     }
     small.make_room();

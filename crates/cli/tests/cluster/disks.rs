@@ -258,13 +258,15 @@ fn the_room_under_a_quota_is_the_same_whether_or_not_the_reserve_fits() {
 #[test]
 fn files_that_a_killed_boot_left_in_doubt_need_no_room_for_a_copy() {
     let mesh = Dev::start(&["--nodes=3"]);
-    let Some(small) = SmallDisk::mount(&mesh.scratch("small"), 4) else { return };
+    let Some(small) = SmallDisk::mount(&mesh.scratch("small"), 12) else { return };
     let (disk, value) = (small.path.join("disk"), "x".repeat(900_000));
     let mut first = mesh.kv("notes", &disk).booted();
     ["a", "b", "c"].iter().for_each(|key| _ = first.put(key, &value));
     first.finish();
     fs::write(disk.join("0-store.syncing"), "").unwrap();
-    mesh.kv("notes", &disk).booted().put("d", "acked");
+    small.fill();
+    let answer = mesh.kv("notes", &disk).booted().call(json!({"op": "delete", "key": "d"}));
+    assert_eq!(answer["ok"], true, "{answer}");
     assert!(!disk.join("0-store.syncing").exists());
     assert!(mesh.kv("notes", &disk).booted().get("c").unwrap() == value);
 }

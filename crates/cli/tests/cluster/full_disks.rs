@@ -7,8 +7,8 @@ fn sql(statement: impl ToString) -> Value {
     json!({"op": "execute", "sql": statement.to_string()})
 }
 
-/// Has launch after launch add items until the disk takes none, and then deletes three.
-/// Returns the first refusal of those, or else the answer to `read`.
+/// Adds items, until another file takes the rest of the disk. No checkpoint fits then. Launch after launch is refused
+/// more, and then three are deleted. Returns the first refusal of those, or else the answer to `read`.
 fn delete_from_a_full_disk(
     program: &str,
     add: impl Fn(u32) -> Value,
@@ -16,14 +16,24 @@ fn delete_from_a_full_disk(
     read: Value,
 ) -> Option<Value> {
     let mesh = Dev::start(&["--nodes=3"]);
-    let small = SmallDisk::mount(&mesh.scratch("small"), 2)?;
+    let small = SmallDisk::mount(&mesh.scratch("small"), 12)?;
     let mut command = mesh.run_command(program, "full", &small.path.join("disk"));
     command.args(["--timeout", "60"]);
-    let mut items = 0..;
-    for _ in 0..20 {
+    let weight = |part| match program {
+        "kv" => {
+            json!({"op": "put", "key": format!("weight {part}"), "value": "x".repeat(1_000_000)})
+        }
+        _ => sql(format_args!("create table weight_{part} as select randomblob(1000000)")),
+    };
+    let mut launch = Program::start(&mut command).booted();
+    for request in (0..3).map(weight).chain((0..20).map(&add)) {
+        assert_eq!(launch.call(request)["ok"], true);
+    }
+    launch.finish();
+    small.fill();
+    for item in 20..40 {
         let mut launch = Program::start(&mut command).booted();
-        let mut answers = items.by_ref().map(|item| launch.call(add(item)));
-        assert_eq!(answers.find(|it| it["ok"] == false).unwrap()["error"], "io");
+        assert_eq!(launch.call(add(item))["error"], "too_large");
         launch.finish();
     }
     for item in 1..=3 {
@@ -38,7 +48,7 @@ fn delete_from_a_full_disk(
 }
 
 #[test]
-fn a_volume_that_has_filled_its_disk_still_deletes_keys() {
+fn a_volume_on_a_full_disk_still_deletes_keys() {
     let add = |key: u32| json!({"op": "put", "key": key.to_string(), "value": "x".repeat(2000)});
     let delete = |key: u32| vec![json!({"op": "delete", "key": key.to_string()})];
     let read = json!({"op": "get", "key": "3"});
@@ -47,7 +57,7 @@ fn a_volume_that_has_filled_its_disk_still_deletes_keys() {
 }
 
 #[test]
-fn a_database_that_has_filled_its_disk_still_deletes_rows() {
+fn a_database_on_a_full_disk_still_deletes_rows() {
     let add = |key| match key {
         0 => sql("create table t (k integer primary key, v)"),
         _ => sql(format_args!("insert into t values ({key}, randomblob(32))")),
@@ -64,7 +74,6 @@ fn delete_narrow_rows_after_updates(beside: &[&str]) -> Option<Value> {
         0 => sql("create table t (k integer primary key)"),
         1 => sql("insert into t values (1), (2), (3), (4), (5)"),
         2 => sql("create table token as select randomblob(3000) as v"),
-        3 => sql("create table ballast as select randomblob(1200000)"),
         _ => sql("update token set v = randomblob(3000)"),
     };
     let delete = |key| {
@@ -76,7 +85,7 @@ fn delete_narrow_rows_after_updates(beside: &[&str]) -> Option<Value> {
 }
 
 #[test]
-fn so_does_one_that_updates_have_filled_and_whose_rows_are_narrow() {
+fn so_does_one_whose_rows_are_narrow() {
     let Some(answer) = delete_narrow_rows_after_updates(&["select 1"]) else { return };
     assert_eq!(answer["rows"], json!([[4]]));
 }
@@ -93,7 +102,7 @@ fn a_transaction_that_adds_more_than_it_deletes_does_not_get_that_room() {
     let undone = ["savepoint s", "delete from token", "rollback to s"];
     let beside = [&undone[..], &["update token set v = randomblob(3010)"]].concat();
     let Some(answer) = delete_narrow_rows_after_updates(&beside) else { return };
-    assert_eq!(answer["error"], "io");
+    assert_eq!(answer["error"], "too_large");
 }
 
 #[test]
@@ -107,7 +116,7 @@ fn nor_does_one_that_only_shortens_a_value() {
         ["begin", "delete from jobs where 0", &update, "commit"].map(sql).into()
     };
     let Some(answer) = delete_from_a_full_disk("sql", add, finish, sql("select 1")) else { return };
-    assert_eq!(answer["error"], "io");
+    assert_eq!(answer["error"], "too_large");
 }
 
 /// Each transaction shortens a value, and deletes from a view whose trigger runs `body`.
@@ -119,7 +128,6 @@ fn delete_through_a_view(body: &str) -> Option<Value> {
         1 => sql("create view shown as select k from t"),
         2 => sql(format_args!("create trigger hide instead of delete on shown begin {body}; end")),
         3 => sql("create table token as select randomblob(3000) as v"),
-        4 => sql("create table ballast as select randomblob(1200000)"),
         _ => sql("update token set v = randomblob(3000)"),
     };
     let delete = |key| {
@@ -140,18 +148,21 @@ fn a_row_that_a_trigger_deletes_gets_that_room() {
 #[test]
 fn a_row_that_a_trigger_only_marks_does_not() {
     let Some(answer) = delete_through_a_view("update t set v = 0 where k = old.k") else { return };
-    assert_eq!(answer["error"], "io");
+    assert_eq!(answer["error"], "too_large");
 }
 
 #[test]
 fn a_launch_that_deletes_row_after_row_leaves_room_to_drop_the_table() {
     let mesh = Dev::start(&["--nodes=3"]);
-    let Some(small) = SmallDisk::mount(&mesh.scratch("small"), 4) else { return };
+    let Some(small) = SmallDisk::mount(&mesh.scratch("small"), 12) else { return };
     let mut command = mesh.run_command("sql", "purged", &small.path.join("disk"));
     let mut launch = Program::start(command.args(["--timeout", "60"])).booted();
     let keys = "with n (k) as (select 1 union all select k + 1 from n limit 3000)";
     let table = sql(format_args!("create table t as {keys} select k, randomblob(1000) from n"));
     assert_eq!(launch.call(table)["ok"], true);
+    launch.finish();
+    small.fill();
+    let mut launch = Program::start(&mut command).booted();
     let mut answers =
         (1..3000).map(|k| launch.call(sql(format_args!("delete from t where k = {k}"))));
     assert_eq!(answers.find(|it| it["ok"] == false).unwrap()["error"], "io");

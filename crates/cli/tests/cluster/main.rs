@@ -35,6 +35,7 @@ mod proofs;
 mod recovery;
 mod relays;
 mod rollouts;
+mod room;
 mod runbooks;
 mod samples;
 mod scenarios;

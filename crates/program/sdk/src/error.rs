@@ -132,8 +132,10 @@ pub enum Stall {
     /// Too many earlier writes still wait for the disk or the mesh.
     #[error("too many earlier writes still wait for the disk or the mesh")]
     Backlog,
-    /// The disk is full, but for the room that is kept for deletions. A merge may yet free some.
-    #[error("the volume's disk is full, and its files are being merged to make room")]
+    /// The disk is full, but for the room that is kept for deletions. A checkpoint or a merge may yet free some.
+    #[error(
+        "the volume's disk or signed space is full, and its files are being rewritten to make room"
+    )]
     MakingRoom,
     /// The volume's files are damaged, and room, a descriptor or a permission is lacking to write them afresh.
     /// Only this instance's memory may have the state, so keep it running.

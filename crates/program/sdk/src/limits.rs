@@ -24,6 +24,8 @@ pub const MAX_FILES: usize = 100_000;
 /// A draft makes no file in a directory with this many entries, which include those of states that
 /// wait for their acks. A boot lists more, since fenced instances can add as many unseen.
 pub const MAX_DIRECTORY: usize = Dir::MAX_ENTRIES / 4;
+/// No rewrite takes the last of a reserve or of a signed space, since it may fail there, and a log may not.
+pub(crate) const KEPT_FOR_LOGS: u64 = 256 << 10;
 
 /// How much a volume holds. Once it has spilled, these are estimates: a key that has been written again
 /// may count twice until the next merge, and deletions are judged by a sample.

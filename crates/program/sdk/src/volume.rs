@@ -212,8 +212,10 @@ impl Volume {
     /// # Errors
     /// The one that has [ended](Self::ended) this instance.
     pub fn room_on_disk(&self) -> Result<usize, Error> {
-        let free = self.driver.free_disk_bytes().and_then(|it| it.try_into().ok());
-        self.driver.lock()?.instance.room_for_writes(free.unwrap_or(usize::MAX))
+        if self.driver.lock()?.instance.begin_a_question() {
+            self.driver.ask_for_room();
+        }
+        self.driver.lock()?.instance.room_for_writes()
     }
 
     /// Sets `key` to `value`, and resolves to the write's counter.

@@ -48,6 +48,18 @@ impl SmallDisk {
         Self::hold(at, "-m", script, "of a power cut: it needs root and mkfs.ext4")
     }
 
+    /// A file system of this kind, in which a file of ballast leaves about so much room.
+    pub fn formatted(at: &Path, kind: &str, mebibytes: u32) -> Option<Self> {
+        let options = if kind.starts_with("ext") { "-m 0 -b 4096" } else { "" };
+        let script = format!(
+            r#"truncate -s {}M "$0.image" && mkfs.{kind} -q {options} "$0.image" >&2 && mount -o loop "$0.image" "$0" &&
+            ballast=$(($(df --output=avail -m "$0" | tail -1) - {mebibytes})) &&
+            fallocate --posix -l "$ballast"M "$0/ballast" && sync -f "$0" "#,
+            mebibytes + if kind.starts_with("ext") { 24 + mebibytes / 8 } else { 320 }
+        );
+        Self::hold(at, "-m", &script, &format!("of a full {kind}: it needs root and mkfs.{kind}"))
+    }
+
     /// A Btrfs that reports far more room than its quota gives.
     pub fn with_a_quota(at: &Path, mebibytes: u32) -> Option<Self> {
         let script = format!(

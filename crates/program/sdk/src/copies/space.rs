@@ -2,6 +2,7 @@
 //! together, and then not even a deletion could be written.
 
 use crate::disk::{DiskReply, DiskResult, FileKind, FileName, KEPT_FOR_DELETIONS};
+use crate::limits::KEPT_FOR_LOGS;
 use std::io;
 use tallyguard_layout::Needs;
 
@@ -28,7 +29,8 @@ impl SignedSpace {
 
     /// Takes the room for an append, and gives the answer that a directory of this size would.
     pub fn grow(&mut self, file: FileName, bytes: u64) -> DiskResult {
-        if bytes > self.room() {
+        let left = if file.kind == FileKind::Log { 0 } else { KEPT_FOR_LOGS.min(self.quota / 32) };
+        if bytes + left > self.room() {
             let why =
                 format!("the volume's files would pass its signed space of {} bytes", self.quota);
             return Err(io::Error::new(io::ErrorKind::StorageFull, why));

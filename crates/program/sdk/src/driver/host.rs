@@ -56,8 +56,8 @@ pub trait Disk: Send + Sync + 'static {
     /// neither block nor finish an operation.
     fn note(&self, _news: News) {}
 
-    /// How many more bytes the disk would take, or `u64::MAX` if it cannot tell. Work that the program has
-    /// not asked for is put off while they are too few, since a write that fills the disk ends the instance.
+    /// How many more bytes the disk would take, or `u64::MAX` if it cannot tell. A write is refused unless
+    /// they have room for it, and for the volume's next checkpoint, spill or merge.
     fn room(&self) -> u64 {
         u64::MAX
     }
@@ -168,7 +168,14 @@ pub struct Completion {
 impl Completion {
     /// Reports the operation's end. The volume's next steps run on the calling thread.
     pub fn finish(self, result: DiskResult) {
-        step(&self.driver, |state| state.instance.disk_done(self.lane, result));
+        let (Some(driver), mut wants_room) = (self.driver.upgrade(), false) else { return };
+        driver.tell(|DriverState { instance, .. }| {
+            instance.disk_done(self.lane, result);
+            wants_room = instance.room_can_wait() && instance.take_room_request();
+        });
+        if wants_room {
+            driver.ask_for_room();
+        }
     }
 }
 

@@ -34,7 +34,11 @@ pub(super) struct LayerChores {
 impl LayerChores {
     pub fn take(DriverState { instance, .. }: &mut DriverState) -> Self {
         let jobs = std::iter::from_fn(|| instance.next_job()).collect();
-        Self { jobs, wants_room: instance.take_room_request(), idle_ack: instance.take_idle_ack() }
+        Self {
+            jobs,
+            wants_room: !instance.room_can_wait() && instance.take_room_request(),
+            idle_ack: instance.take_idle_ack(),
+        }
     }
 }
 
@@ -72,7 +76,7 @@ impl Driver {
         }
     }
 
-    fn ask_for_room(self: &Arc<Self>) {
+    pub(crate) fn ask_for_room(self: &Arc<Self>) {
         if let Some(room) = self.disk.as_ref().map(|disk| disk.room()) {
             self.tell(|state| state.instance.note_room(room));
         }

@@ -207,10 +207,6 @@ impl Driver {
         }
     }
 
-    pub fn free_disk_bytes(&self) -> Option<u64> {
-        Some(self.disk.as_ref()?.room()).filter(|room| *room < u64::MAX)
-    }
-
     pub fn spin_while_locked(&self) {
         self.state.spin_while_held();
     }

@@ -257,11 +257,14 @@ impl BareInstance {
     }
 
     pub(super) fn read_marks(&self) -> ReadMarks {
-        let Ownership { watermarks, held_after, .. } = &self.ownership;
+        let Ownership { watermarks, held_after, held_for_rewrites, .. } = &self.ownership;
         ReadMarks {
             next_serial: self.channel.next_serial(),
             confirmed_end: watermarks.confirmed.map_or(0, |serial| serial.saturating_add(1)),
-            released: held_after.unwrap_or(u64::MAX).min(watermarks.acked),
+            released: held_after
+                .iter()
+                .chain(held_for_rewrites)
+                .fold(watermarks.acked, |a, b| a.min(*b)),
         }
     }
 

@@ -23,6 +23,8 @@ pub(super) struct Batch {
     pub unlogged: Option<Digest>,
     /// The files may reach this size with it, however far deletions have lowered the limit since.
     pub limit: usize,
+    /// The most that the table has once it shows this batch.
+    pub table_bytes: usize,
     pub queued: PaceTime,
     pub only_deletes: bool,
     /// Each of its writes frees as much as it logs.
@@ -39,6 +41,7 @@ impl Batch {
             snapshot: None,
             unlogged: None,
             limit: usize::MAX,
+            table_bytes: 0,
             queued: PaceTime::default(),
             only_deletes: true,
             only_frees: true,

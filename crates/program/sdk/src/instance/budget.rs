@@ -24,12 +24,6 @@ const PACED_SHARE: f64 = 0.875;
 /// Kept free for the zeros ahead of two logs, the batch that ends a checkpoint, and deletions.
 const MARGIN: usize = (4 << 20) + KEPT_FOR_DELETIONS as usize;
 
-/// Any write may start a checkpoint, and each of its bytes is in both that and the log.
-/// The log's zeros may take as much as is kept for deletions.
-pub(super) fn room_for_writes(free: usize, store: &Store, backlog_bytes: usize) -> usize {
-    free.saturating_sub(backlog_bytes + store.encoded_bytes() + 2 * KEPT_FOR_DELETIONS as usize) / 2
-}
-
 pub(super) fn has_loose_files(files: usize) -> bool {
     files > LOOSE_FILES
 }
@@ -40,6 +34,8 @@ pub(super) fn has_too_many_files(files: usize) -> bool {
 
 pub(super) struct DiskBudget {
     checkpoint_after: usize,
+    /// The most that the files may take on this disk, by the rule for room.
+    pub ceiling: usize,
     /// The last whole checkpoint, and every log since.
     pub stored_bytes: usize,
     /// How much of that earlier launches left.
@@ -57,6 +53,7 @@ impl DiskBudget {
     pub fn new(checkpoint_after: usize, stored_bytes: usize, log_bytes: usize) -> Self {
         Self {
             checkpoint_after,
+            ceiling: usize::MAX,
             stored_bytes,
             inherited_bytes: stored_bytes,
             has_uncounted_files: false,
@@ -102,7 +99,9 @@ impl DiskBudget {
     pub fn limit(&self, store: &Store) -> usize {
         let live = store.encoded_bytes();
         let least_log = self.checkpoint_after.saturating_mul(FAR_PAST).max(LEAST_LOG);
-        live.saturating_add(live.saturating_sub(MARGIN).max(least_log.saturating_add(HEADROOM)))
+        let logs = live.saturating_sub(MARGIN).max(least_log.saturating_add(HEADROOM));
+        // What it leaves under the ceiling lets the data grow while a checkpoint is written.
+        live.saturating_add(logs.min(self.ceiling.saturating_sub(live) / 4 * 3))
     }
 
     /// Writes that keep up with a checkpoint get more room beside the next, which so starts earlier.
@@ -110,6 +109,6 @@ impl DiskBudget {
     fn headroom(&self, store: &Store) -> usize {
         let live = store.encoded_bytes();
         let wanted = (2 * self.logged_beside_checkpoint).min(live.saturating_sub(MARGIN) / 2);
-        HEADROOM.max(live / 4).max(wanted)
+        HEADROOM.max(live / 4).max(wanted).min((self.limit(store) - live) / 2)
     }
 }

@@ -45,6 +45,7 @@ impl Instance {
             Ok((value, owner.commit(changes, bare)))
         });
         let wrote = matches!(result, Ok((_, true)));
+        self.begin_to_make_room();
         let ticket = self.take_call(if wrote { CallKind::Write } else { CallKind::Read })?;
         Ok((result.map(|(value, _)| value), ticket))
     }
@@ -54,6 +55,7 @@ impl Instance {
         let (owner, bare) = self.taking_writes()?;
         let fits = owner.log.admit(std::iter::once(change), false, &owner.store);
         let result = fits.map(|()| owner.commit_one(change, bare));
+        self.begin_to_make_room();
         let kind = if result.is_ok() { CallKind::Write } else { CallKind::Read };
         Ok((result, self.take_call(kind)?))
     }

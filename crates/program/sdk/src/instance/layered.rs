@@ -47,19 +47,6 @@ impl Instance {
         }
     }
 
-    /// Whether it wants one more [`Self::note_room`]. Ask after [`Self::next_news`].
-    pub fn take_room_request(&mut self) -> bool {
-        self.layers().is_some_and(|(layers, ..)| layers.take_room_request())
-    }
-
-    /// Takes what [`Disk::room`](crate::Disk::room) says. Until then it counts on any amount.
-    pub fn note_room(&mut self, room: u64) {
-        if let Some((layers, ..)) = self.layers() {
-            layers.note_room(room);
-            self.drive();
-        }
-    }
-
     /// A read has found this segment damaged or missing. The disk is told, unless a successor removed it.
     pub fn segment_failed(&mut self, file: FileName) {
         if let Some((layers, _, bare)) = self.layers() {
@@ -73,8 +60,9 @@ impl Instance {
         if std::mem::take(&mut owner.log.has_shrunk) {
             return Some(News::HasShrunk);
         }
-        let backlog = owner.log.backlog_bytes();
-        owner.log.layers.as_mut()?.next_news(&self.bare.ownership, &owner.store, backlog)
+        let ownership = &self.bare.ownership;
+        let reserve = owner.log.next_reserve(&owner.store, ownership.course);
+        reserve.or_else(|| owner.log.layers.as_mut()?.next_news(ownership, &owner.store))
     }
 
     fn layers(&mut self) -> Option<(&mut LayerFiles, &mut Store, &mut BareInstance)> {

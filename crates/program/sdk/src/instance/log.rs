@@ -4,11 +4,12 @@ mod ack_proof;
 
 use super::batch::{BATCH_WRITES, Batch};
 use super::boot::DiskCheck;
-use super::budget::{DiskBudget, has_too_many_files};
+use super::budget::DiskBudget;
 use super::checkpoint::Checkpoint;
 use super::layers::{InheritedLayers, LayerFiles};
 use super::ownership::Ownership;
 use super::replay::Source;
+use super::room::VolumeRoom;
 use super::short_log::ShortLog;
 use super::survey::FileSurvey;
 use super::{Output, Outputs};
@@ -78,6 +79,7 @@ pub(super) struct Log {
     /// These cut off what earlier instances wrote past their last acks. They go first too.
     trims: Vec<DiskOp>,
     pub budget: DiskBudget,
+    pub room: VolumeRoom,
     pub spills: SpillLimits,
     timeout: Duration,
     /// From the first spill on. It then sets the pace, and the budget only counts.
@@ -135,6 +137,10 @@ impl Log {
         let mut budget = DiskBudget::new(options.checkpoint_after, stored_bytes, loaded.log_bytes);
         budget.has_uncounted_files =
             files.iter().any(|it| fallback.as_ref().is_some_and(|kept| kept.contains(it)));
+        let chain =
+            loaded.sources.iter().map(|source| (source.listed().file, source.used.length()));
+        let lengths = chain.chain(segments.iter().map(|it| (it.file, it.length)));
+        let room = VolumeRoom::new(lengths, group.is_some());
         let spills = if group.is_some() { options.spills.with_copies() } else { options.spills };
         let inherited =
             InheritedLayers { listed: &segments, are_unread: boot.leaves_segments_unread() };
@@ -162,6 +168,7 @@ impl Log {
             dead,
             trims: loaded.trims().collect(),
             budget,
+            room,
             list_bytes: 0,
             bytes_before_last_write: 0,
             most_bytes: 0,
@@ -203,6 +210,11 @@ impl Log {
         self.layers.as_mut().is_none_or(|layers| layers.begin_epoch(ownership.acked(), store))
     }
 
+    /// Whether an earlier launch has left files that go before the next record.
+    pub fn has_leftovers(&self) -> bool {
+        !self.dead.is_empty()
+    }
+
     pub fn backlog_bytes(&self) -> usize {
         self.backlog_bytes
     }
@@ -233,6 +245,7 @@ impl Log {
             self.layers.get_or_insert_with(new).note_freeze(store);
         }
         (self.checkpointing, self.owes_checkpoint) = (true, false);
+        self.room.snapshot_bytes = store.encoded_bytes() as u64;
         self.budget.bytes_since_snapshot = 0;
         self.budget.records_since_snapshot = 0;
         store.snapshot()
@@ -250,9 +263,13 @@ impl Log {
     /// Starts what the disk is free for.
     pub fn drive(&mut self, ownership: &Ownership, store: &mut Store, out: &mut Outputs) {
         let acked = ownership.acked();
-        if let Some(layers) = &mut self.layers {
-            let writes = (!self.is_starting_afresh, self.backlog_bytes);
-            layers.drive(&self.keys, ownership, writes, store, out);
+        self.reckon(store);
+        let writes = (!self.is_starting_afresh, self.backlog_bytes);
+        if let Some(layers) = &mut self.layers
+            && let Some(op) = layers.drive(&self.keys, ownership, writes, store)
+        {
+            self.room.capacity.begin(Lane::Merge, &op);
+            out.push_back(Output::Disk(Lane::Merge, op));
         }
         if self.main.is_none() && !self.backlog.is_empty() && !self.tip_is_synced {
             if !self.dead.is_empty() {
@@ -312,19 +329,7 @@ impl Log {
             self.unlogged_checkpoint = batch.unlogged.map(|_| file).or(self.unlogged_checkpoint);
             self.checkpoint = Some(Box::new(checkpoint));
         }
-        let (files, is_logged) = (self.files.len(), batch.unlogged.is_none());
-        let may_go = match (&self.checkpoint, &mut self.layers) {
-            (Some(checkpoint), _) if checkpoint.awaits_record() => true,
-            (Some(checkpoint), None) => {
-                is_logged && self.budget.has_room(store, files, bytes, checkpoint.share_left())
-            }
-            (None, None) => true,
-            (spill, Some(layers)) => {
-                let keeps_pace = !has_too_many_files(files) && layers.spill_allows();
-                (spill.is_none() || is_logged && keeps_pace)
-                    && (bytes == 0 || layers.merges_allow(batch.queued, store, self.backlog_bytes))
-            }
-        };
+        let may_go = self.may_log_the_oldest(store);
         self.checkpoint.iter_mut().filter(|_| !may_go).for_each(|checkpoint| checkpoint.hurry());
         self.backlog.pop_front_if(|_| may_go)
     }
@@ -363,7 +368,7 @@ impl Log {
         self.budget.stored_bytes += bytes;
         if let Some(layers) = &mut self.layers {
             self.budget.bytes_since_snapshot += layers.weight_of_lists(bytes - entry_bytes);
-            layers.note_logged(bytes, entry_bytes, store, self.backlog_bytes);
+            layers.note_logged(entry_bytes, store);
         }
         (task, append)
     }
@@ -441,6 +446,7 @@ impl Log {
 
     /// Looks for damage, unless a checkpoint's appends are doing so.
     pub fn check(&mut self, store: &mut Store, out: &mut Outputs) {
+        self.room.capacity.ask_again();
         self.layers.iter_mut().for_each(|layers| layers.check(store));
         if self.background.is_none() {
             self.submit(Lane::Background, Task::Tidying, DiskOp::Check { is_thorough: false }, out);
@@ -488,6 +494,7 @@ impl Log {
 
     fn submit(&mut self, lane: Lane, task: Task, op: DiskOp, out: &mut Outputs) {
         *self.task(lane) = Some(task);
+        self.room.capacity.begin(lane, &op);
         out.push_back(Output::Disk(lane, op));
     }
 
@@ -540,6 +547,20 @@ impl Log {
         self.is_starting_afresh
     }
 
+    /// For a close or a destroy, whose spill has met a shortage. Returns whether the logs have all that it would
+    /// write, so that it is left to the next launch.
+    pub fn leave_the_spill(&mut self, store: &mut Store) -> bool {
+        let (Some(Task::SpillPiece), Some(layers)) = (&self.background, &mut self.layers) else {
+            return false;
+        };
+        let is_logged = |it: &mut Box<Checkpoint>| Some(it.file) != self.unlogged_checkpoint;
+        let Some(unmade) = self.checkpoint.take_if(is_logged) else { return false };
+        layers.rest_the_spill(store);
+        self.files.retain(|file| *file != unmade.file);
+        (self.background, self.checkpointing) = (None, false);
+        true
+    }
+
     /// Returns whether the failure ends the instance. It `may_wait` if the host may yet give what was lacking.
     pub fn disk_failed(&mut self, lane: Lane, may_wait: bool, store: &mut Store) -> bool {
         match (self.task(lane).take(), &mut self.layers) {
@@ -576,7 +597,6 @@ impl Log {
         let task = self.task(lane).take();
         match (&task, &mut self.layers) {
             (Some(Task::NewLog(log)), _) => self.unannounced = Some(*log),
-            (Some(Task::Removing(_)), Some(layers)) => layers.note_removal(),
             (Some(Task::Freeing { .. }), Some(layers)) => layers.note_spill_end(),
             _ => {}
         }

@@ -39,6 +39,8 @@ mod owner;
 mod recovered_head;
 mod replay;
 mod rivals;
+mod room;
+mod room_calls;
 mod segment_check;
 mod survey;
 
@@ -354,6 +356,7 @@ impl Instance {
     /// A failed operation ends the instance: after a failed sync, nobody knows what the disk holds.
     pub fn disk_done(&mut self, lane: Lane, result: DiskResult) {
         self.disk_waits.end(lane);
+        self.room().into_iter().for_each(|room| room.capacity.end(lane, &result));
         match (&mut self.storage, self.bare.claimant()) {
             (Storage::Booting(boot), Some(claimant)) => {
                 let next = result.map_err(Error::disk).and_then(|it| boot.disk_done(it, claimant));
@@ -372,6 +375,7 @@ impl Instance {
             Storage::Booting(_) => !self.bare.is_dormant(),
             Storage::Owning(owner) => {
                 owner.healing.is_some()
+                    || owner.log.room.holds_answers()
                     || owner.log.layers.as_ref().is_some_and(|it| it.wants_tick())
             }
             Storage::None => false,
@@ -392,16 +396,6 @@ impl Instance {
     /// While it is watched, an idle owner asks the mesh every ten ticks whether it has been fenced.
     pub fn set_watched(&mut self, is_watched: bool) {
         self.bare.ownership.is_watched = is_watched;
-    }
-
-    /// How many bytes may be written if the disk has `free` bytes, and still leave room for a checkpoint.
-    pub(crate) fn room_for_writes(&mut self, free: usize) -> Result<usize, Error> {
-        let owner = self.serving()?.0;
-        let backlog = owner.log.backlog_bytes();
-        Ok(match &owner.log.layers {
-            Some(layers) => layers.room_for_writes(&owner.store, backlog) as usize,
-            None => budget::room_for_writes(free, &owner.store, backlog),
-        })
     }
 
     /// Takes no more calls, and ends once the earlier ones and any checkpoint are done, and its files are sound.
@@ -479,7 +473,13 @@ impl Instance {
                 let listing = boot.drive(claimant);
                 self.ask_disk(listing);
             }
-            (Storage::Owning(owner), _) => storage_is_idle = owner.drive(&mut self.bare),
+            (Storage::Owning(owner), _) => {
+                storage_is_idle = owner.drive(&mut self.bare);
+                let ownership = &mut self.bare.ownership;
+                let holds = owner.log.holds_answers(ownership.course, &owner.store);
+                ownership.held_for_rewrites =
+                    holds.then(|| ownership.held_for_rewrites.unwrap_or(ownership.acked()));
+            }
             _ => {}
         }
         self.bare.send(storage_is_idle);

@@ -205,6 +205,10 @@ impl ServingStore {
         {
             return;
         }
+        let is_ending = !is_serving && result.as_ref().is_err_and(is_shortage);
+        if is_ending && lane == Lane::Background && self.log.leave_the_spill(&mut self.store) {
+            return;
+        }
         if let Err(error) = &result
             && !self.log.disk_failed(lane, is_serving && is_shortage(error), &mut self.store)
         {

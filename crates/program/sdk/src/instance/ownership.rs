@@ -56,6 +56,8 @@ pub(crate) struct Ownership {
     pub(super) heals_before_closing: bool,
     /// No caller hears of a later ack until the damaged files are gone, since a boot may refuse them.
     pub(super) held_after: Option<u64>,
+    /// Nor until rewrites that are far behind have caught up.
+    pub(super) held_for_rewrites: Option<u64>,
     /// The last digest that was acked, until the disk has been told.
     pub(super) untold_ack: Option<Digest>,
     /// The counter of its last claim. After a renewal it is past the last ack, until the next.

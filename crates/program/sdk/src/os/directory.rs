@@ -7,7 +7,9 @@ use super::held::HeldFiles;
 use super::inherited::{CHANGED, InheritedFiles, STORE, about};
 use super::needed::{NeededFiles, Rereading, check_whole};
 use super::notice::LockNotice;
-use super::reserve::ReserveFile;
+use super::open_segments::OpenSegments;
+use super::reserve::Spending;
+use super::room::DirectoryRoom;
 use super::segment_files::SegmentFiles;
 use super::stored::CachedPages;
 use crate::disk::{KEPT_FOR_DELETIONS, ROOM_PATIENCE, is_full, is_shortage, lacks_a_descriptor};
@@ -45,6 +47,7 @@ pub struct Directory {
     has_a_writer: AtomicBool,
     /// From the claim until the instance ends.
     is_owner: AtomicBool,
+    room: DirectoryRoom,
     /// Most volumes never need it.
     segments: OnceLock<Box<SegmentFiles>>,
 }
@@ -65,6 +68,7 @@ impl Directory {
             last_removal,
             report,
             has_shrunk: AtomicBool::new(false),
+            room: DirectoryRoom::default(),
             has_a_writer: AtomicBool::new(false),
             is_owner: AtomicBool::new(false),
             segments,
@@ -77,7 +81,12 @@ impl Directory {
     /// The operating system's, with the file's name. It is `NotFound` if the directory has been deleted,
     /// moved or replaced.
     pub fn perform(&self, op: DiskOp) -> DiskResult {
-        self.carry_out(op).inspect_err(|error| self.report().note_failure(error))
+        let frees_room = matches!(op, DiskOp::Remove(_) | DiskOp::Trim { .. });
+        let done = self.carry_out(op).inspect_err(|error| self.report().note_failure(error))?;
+        if frees_room {
+            self.room.note_removal(&self.dir)?;
+        }
+        Ok(done)
     }
 
     fn carry_out(&self, op: DiskOp) -> DiskResult {
@@ -128,10 +137,7 @@ impl Directory {
                 let earlier = self.last_removal().replace(Instant::now());
                 let (segments, others): (Vec<_>, Vec<_>) =
                     files.iter().partition(|it| it.is_segment());
-                segments.iter().try_for_each(|&file| self.segments().remove(&self.dir, file))?;
-                self.segments
-                    .get()
-                    .map_or(Ok(()), |it| it.reserve.remove_if_unwanted(&self.dir))?;
+                segments.iter().try_for_each(|&file| self.remove_segment(file))?;
                 if segments.is_empty() || !others.is_empty() {
                     let mut freed = 0;
                     let reply = self.remove_all(others, &mut freed);
@@ -174,19 +180,16 @@ impl Directory {
             self.is_owner.store(true, Ordering::Relaxed);
         } else if news == News::Ended {
             self.is_owner.store(false, Ordering::Relaxed);
-        } else if matches!(news, News::Reserve(_)) || self.segments.get().is_some() {
+        } else if let News::Reserve(bytes) = news {
+            self.room.reserve.want(bytes);
+        } else if matches!(news, News::NearlyFull { .. }) || self.segments.get().is_some() {
             self.segments().note(news);
         }
     }
 
     /// For [`crate::Disk::room`].
     pub fn room(&self) -> u64 {
-        // A file system that does not count its blocks says that it has none at all.
-        let free = || {
-            let disk = rustix::fs::fstatvfs(&self.dir).ok().filter(|disk| disk.f_blocks > 0);
-            disk.map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
-        };
-        self.segments.get().map_or_else(free, |it| it.reserve.room(&self.dir, free))
+        self.room.measure(&self.dir, self.segments.get().is_none())
     }
 
     /// For [`crate::Disk::read_block`].
@@ -256,15 +259,22 @@ impl Directory {
             appended => self.needed().check(&self.dir).and(appended),
         };
         let lacks = |part| self.lacks_room(offset + bytes.len() as u64, part);
-        let room = || match file.kind == FileKind::Log && self.reserve().is_none() && lacks(1)? {
-            true if lacks(4)? => Ok(DiskReply::AllButFull),
-            true => Ok(DiskReply::NearlyFull),
-            false => Ok(DiskReply::Done),
-        };
-        match self.judge(checked)? {
+        let room =
+            || match file.kind == FileKind::Log && !self.room.reserve.is_wanted() && lacks(1)? {
+                true if lacks(4)? => Ok(DiskReply::AllButFull),
+                true => Ok(DiskReply::NearlyFull),
+                false if file.kind == FileKind::Log => Ok(self.room.reply_to_a_log(&self.dir)),
+                false => Ok(DiskReply::Done),
+            };
+        let reply = match self.judge(checked)? {
             DiskReply::Done => room().or_else(|error| self.judge(Err(error))),
             damaged => Ok(damaged),
+        };
+        if file.kind == FileKind::Log {
+            let slack = self.slot(FileKind::Log).as_ref().map_or(0, Growing::slack);
+            self.room.note_append(self.needed().bytes(), slack);
         }
+        reply
     }
 
     fn remove_all(&self, files: Vec<FileName>, freed: &mut u64) -> DiskResult {
@@ -304,18 +314,18 @@ impl Directory {
     }
 
     fn segments(&self) -> &SegmentFiles {
-        self.segments.get_or_init(Box::default)
+        self.segments.get_or_init(|| SegmentFiles::new(self.room.reserve.clone()))
     }
 
-    fn reserve(&self) -> Option<&ReserveFile> {
-        self.segments.get().map(|it| &it.reserve).filter(|reserve| reserve.is_wanted())
-    }
-
-    fn with_reserve<T>(&self, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
-        match self.reserve() {
-            Some(reserve) => reserve.spend_on(&self.dir, write),
-            None => write(),
-        }
+    fn with_reserve<T>(
+        &self,
+        name: FileName,
+        bytes: usize,
+        write: impl FnMut() -> io::Result<T>,
+    ) -> io::Result<T> {
+        let spending =
+            if name.kind == FileKind::Log { Spending::OnALog } else { Spending::OnARewrite };
+        self.room.reserve.spend_on(&self.dir, spending(bytes), write)
     }
 
     fn former(&self) -> MutexGuard<'_, FormerFiles> {
@@ -393,7 +403,7 @@ impl Directory {
         let mut slot = self.slot(name.kind);
         let directory = (offset == 0).then(|| self.dir.prepare_sync()).transpose()?;
         if offset == 0 {
-            slot.iter_mut().for_each(|ended| _ = self.release(ended));
+            slot.iter_mut().for_each(|ended| self.release(ended));
             *slot = Some(Growing::new(&self.dir, name, self.create(name)?));
         }
         let growing = slot.as_mut().filter(|open| open.name == name).ok_or(ErrorKind::NotFound)?;
@@ -444,13 +454,18 @@ impl Directory {
             self.last_removal().is_some_and(|it| it.elapsed() < ROOM_PATIENCE)
                 && !self.report().is_healing()
         };
+        let name = growing.name;
+        // A checkpoint frees more than any deletion would.
+        if name.kind == FileKind::Checkpoint {
+            match self.change(name, || growing.write(offset, bytes)) {
+                Err(it) if is_full(&it) => self.release_the_log(),
+                written => return written,
+            }
+        }
         loop {
-            match self.change(growing.name, || self.with_reserve(|| growing.write(offset, bytes))) {
-                // A checkpoint frees more than any deletion would.
-                Err(it)
-                    if is_full(&it)
-                        && growing.name.kind == FileKind::Checkpoint
-                        && self.release_the_log() => {}
+            match self.change(name, || {
+                self.with_reserve(name, bytes.len(), || growing.write(offset, bytes))
+            }) {
                 Err(it) if is_full(&it) && is_room_due() => {
                     std::thread::sleep(ROOM_INTERVAL);
                 }
@@ -459,14 +474,15 @@ impl Directory {
         }
     }
 
-    fn release_the_log(&self) -> bool {
-        self.slot(FileKind::Log).as_mut().is_some_and(|log| self.release(log))
+    fn release_the_log(&self) {
+        self.slot(FileKind::Log).iter_mut().for_each(|log| self.release(log));
     }
 
-    /// Gives up the room that a log holds for deletions. Returns whether there was any. The next check finds
-    /// whatever made it fail.
-    fn release(&self, log: &mut Growing) -> bool {
-        log.holds_room() && self.change(log.name, || log.release()).is_ok()
+    /// Gives up the room that a log has taken ahead of its data. The next check finds whatever made it fail.
+    fn release(&self, log: &mut Growing) {
+        if log.holds_room() && self.change(log.name, || log.release()).is_ok() {
+            self.room.note_release();
+        }
     }
 
     /// Sets this instance's own changes to a file apart from those of others.
@@ -477,7 +493,7 @@ impl Directory {
     }
 
     fn create(&self, name: FileName) -> io::Result<File> {
-        self.with_reserve(|| self.dir.create(&name.to_string())).map_err(|error| {
+        self.with_reserve(name, 0, || self.dir.create(&name.to_string())).map_err(|error| {
             match error.kind() {
                 ErrorKind::AlreadyExists => io::Error::new(
                     error.kind(),
@@ -493,6 +509,7 @@ impl Directory {
         let found = InheritedFiles::find(&self.dir, STORE, read)?;
         // This comes first, so that a file which the sync has missed cannot come back and count.
         *self.needed() = NeededFiles::inherit(&self.dir, boot)?;
+        self.room.note_boot(self.needed().bytes());
         *self.held() = None;
         let (files, reply) = match found.clone().sync() {
             Ok(synced) if synced.is_settled() => (synced, DiskReply::Done),
@@ -531,6 +548,13 @@ impl Directory {
     fn is_anothers_open_log(&self, name: FileName) -> bool {
         LockNotice::read(&self.dir, &name.to_string()).is_some()
             && self.slot(FileKind::Log).as_ref().is_none_or(|own| own.name != name)
+    }
+
+    fn remove_segment(&self, name: FileName) -> io::Result<()> {
+        let removed = self.remove(name, OpenSegments::has_another_launch(&self.dir));
+        self.segments().forget(&self.dir, name);
+        // Another program may be waiting for each block.
+        removed.map_err(about(name)).and_then(|_| self.room.note_removal(&self.dir))
     }
 
     /// Returns the file's size.
@@ -597,6 +621,20 @@ mod tests {
         let opened = [log.its_checkpoint(), log].map(|file| make(&hung, file, LARGE));
         successor.perform(DiskOp::Remove(vec![log.its_checkpoint(), log])).unwrap();
         assert_eq!(opened.map(|file| file.metadata().unwrap().len()), [0, 0]);
+    }
+
+    #[test]
+    fn nor_of_the_segments_that_it_has_read() {
+        for has_hung in [false, true] {
+            let scratch = tempfile::tempdir().unwrap();
+            let [old, owner] = [(); 2].map(|()| Directory::new(Dir::at(scratch.path()).unwrap()));
+            let file = FileName { counter: 2, kind: FileKind::Segment { serial: 0 } };
+            let backup = make(&old, file, LARGE);
+            [&old, &owner].into_iter().for_each(|it| _ = it.read_block(file, 0, 1).unwrap());
+            let _hung = has_hung.then_some(old);
+            owner.perform(DiskOp::Remove(vec![file])).unwrap();
+            assert_eq!(backup.metadata().unwrap().len(), if has_hung { 0 } else { LARGE });
+        }
     }
 
     #[test]

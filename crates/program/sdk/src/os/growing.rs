@@ -17,6 +17,8 @@ const LEAST_AHEAD: u64 = 48 << 10;
 const MOST_AHEAD: u64 = 1 << 20;
 /// It takes this much more room than it must hold, since the sync after each taking is slower.
 const HOLDING_STEP: u64 = 256 << 10;
+/// Less slack than this is not worth a call to give back.
+const LEAST_RELEASED: u64 = 128 << 10;
 
 pub(super) struct Growing {
     pub name: FileName,
@@ -73,13 +75,18 @@ impl Growing {
         self.length.max(self.held) >= end
     }
 
+    /// The room that it has taken ahead of its data.
+    pub fn slack(&self) -> u64 {
+        self.length.max(self.held).saturating_sub(self.content.length())
+    }
+
     pub fn holds_room(&self) -> bool {
-        self.held > self.length.max(self.content.length())
+        self.slack() >= LEAST_RELEASED
     }
 
     pub fn release(&mut self) -> io::Result<()> {
-        self.held = 0;
-        self.file.set_len(self.length.max(self.content.length()))
+        (self.length, self.held) = (self.content.length(), 0);
+        self.file.set_len(self.length)
     }
 
     /// Takes room for `bytes` after the data's `end`. Returns false if the disk is too full.

@@ -19,6 +19,7 @@ mod port;
 mod port_owner;
 mod promotion;
 mod reserve;
+mod room;
 mod segment_files;
 mod segment_hashes;
 mod settings;

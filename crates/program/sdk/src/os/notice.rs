@@ -48,6 +48,14 @@ impl LockNotice {
         })
     }
 
+    /// Whether anyone has posted under `topic`, other than through `dir` and its clones.
+    pub fn is_anothers(dir: &Dir, topic: &str) -> bool {
+        let [slot, ..] = slots_of(topic);
+        let mut found = byte_lock(libc::F_WRLCK, slot..slot + SLOT_BYTES);
+        fcntl(dir, FcntlArg::F_OFD_GETLK(&mut found)).is_ok()
+            && i32::from(found.l_type) == libc::F_RDLCK
+    }
+
     fn set(&self, byte: i64, kind: i32) {
         let _ = fcntl(&self.dir, FcntlArg::F_OFD_SETLK(&byte_lock(kind, byte..byte + 1)));
     }

@@ -1,5 +1,6 @@
 //! The segments that are open for reading. A volume can have more than a process has descriptors.
 
+use super::notice::LockNotice;
 use crate::FileName;
 use crate::disk::lacks_a_descriptor;
 use foldhash::{HashMap, HashSet};
@@ -9,17 +10,20 @@ use rustix::process::{Resource, getrlimit};
 use std::fs::File;
 use std::io::{self, IoSliceMut};
 use std::os::unix::fs::FileExt;
-use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockWriteGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, RwLock, RwLockWriteGuard};
 use tallyguard_enclave::Dir;
 
 /// Segments get one of so many shares of the process's descriptors.
 const SHARES_OF_DESCRIPTORS: u64 = 4;
+/// An owner that hangs keeps its segments open, and so their room. This topic tells its successor.
+const KEEPS_THEM_OPEN: &str = "open segments";
 
 #[derive(Default)]
 pub(super) struct OpenSegments {
     files: RwLock<HashMap<FileName, Arc<ReadableSegment>>>,
     /// These are opened for each read, so that a sound file counts as soon as it has taken the name.
     damaged: Mutex<HashSet<FileName>>,
+    notice: OnceLock<LockNotice>,
 }
 
 struct ReadableSegment {
@@ -29,6 +33,10 @@ struct ReadableSegment {
 }
 
 impl OpenSegments {
+    pub fn has_another_launch(dir: &Dir) -> bool {
+        LockNotice::is_anothers(dir, KEEPS_THEM_OPEN)
+    }
+
     pub fn read(&self, dir: &Dir, name: FileName, offset: u32, length: u32) -> io::Result<Vec<u8>> {
         let open = self.files.read().expect("no disk operation panics").get(&name).cloned();
         let open = open.map_or_else(|| self.open(dir, name), Ok)?;
@@ -76,6 +84,7 @@ impl OpenSegments {
     /// It opens under the lock, so that no file which has just been removed stays open.
     fn open(&self, dir: &Dir, name: FileName) -> io::Result<Arc<ReadableSegment>> {
         let most = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / SHARES_OF_DESCRIPTORS;
+        self.notice.get_or_init(|| LockNotice::post(dir, KEEPS_THEM_OPEN, 0));
         let mut files = self.files();
         if let Some(&any) = files.keys().next().filter(|_| files.len() as u64 >= most) {
             files.remove(&any);

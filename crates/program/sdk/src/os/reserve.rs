@@ -1,30 +1,41 @@
-//! A file that holds the room which a volume with segments keeps for deletions and merges.
+//! A file that holds the room which a volume keeps for deletions and rewrites.
 //!
 //! The free bytes that a file system reports leave out quotas, and others can take them. Room that a file
-//! has been given is sure. A write that finds the disk full takes some of it.
+//! has been given is sure. A write that finds the disk full takes some of it, and the file takes back at once
+//! what the write leaves, and what a removal frees. Another program may be waiting for every block.
 //!
 //! Where the file finds less room than is reported, the volume is under a quota. It then goes by what it found.
 
 use crate::FileName;
 use crate::disk::is_full;
-use rustix::fs::{FallocateFlags, fallocate};
+use crate::limits::KEPT_FOR_LOGS;
+use nix::sys::statfs::{TMPFS_MAGIC, fstatfs};
+use rustix::fs::{FallocateFlags, Mode, OFlags, fallocate};
+use rustix::io::Errno;
 use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::MetadataExt;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use tallyguard_enclave::Dir;
+use tallyguard_protocol::keys::Secret;
 
 const NAME: &str = "reserve";
 /// It grows and shrinks by about this share of its size.
 const STEPS: u64 = 48;
 const LEAST_STEP: u64 = 64 << 10;
+/// Btrfs needs room to cut a block, so every size is a multiple of this.
+const BLOCK: u64 = 4 << 10;
 /// A file that has filled an honest disk leaves less than this free.
 const LEAST_HIDDEN_STEPS: u64 = 4;
-/// Nothing tells of a quota that has been raised. So the file grows by this much for a moment, at most this often.
+/// Nothing tells of a quota, or that one has been raised. So the file grows by this much for a moment.
 const PROBE_BYTES: u64 = 256 << 20;
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// It takes no more than this share of a disk that others may need.
+const PROBE_SHARE: u64 = 4;
+/// A volume whose reserve has no room for its rewrites looks for a quota again once it has grown by this much.
+const PROBED_GROWTH: u64 = 32 << 20;
 
 /// A limit that the file system does not report.
 #[derive(Clone, Copy)]
@@ -35,39 +46,78 @@ struct HiddenQuota {
 }
 
 #[derive(Default)]
+struct QuotaSearch {
+    found: Option<HiddenQuota>,
+    /// The size of a small volume's files at which it looks again.
+    next_at: u64,
+}
+
+#[derive(Default)]
 pub(super) struct ReserveFile {
-    /// One more than the size that the volume wants, or 0 if it has not said.
-    wanted: AtomicU64,
+    /// None if the volume has not said.
+    wanted: Mutex<Option<u64>>,
     /// Held while the file changes, and while a write takes what it gave up.
-    changing: Mutex<Option<HiddenQuota>>,
+    changing: Mutex<QuotaSearch>,
+    is_short: AtomicBool,
+    /// A log has taken some of it since this was last asked.
+    has_paid_a_log: AtomicBool,
+}
+
+/// What a write is for, and about how much it takes.
+#[derive(Clone, Copy)]
+pub(super) enum Spending {
+    OnALog(usize),
+    OnARewrite(usize),
 }
 
 impl ReserveFile {
     pub fn want(&self, bytes: u64) {
-        self.wanted.store(bytes.saturating_add(1), Ordering::Relaxed);
+        *lock(&self.wanted) = Some(bytes);
+    }
+
+    fn wanted(&self) -> u64 {
+        lock(&self.wanted).unwrap_or(0)
     }
 
     pub fn is_wanted(&self) -> bool {
-        self.wanted.load(Ordering::Relaxed) > 1
+        self.wanted() > 0
     }
 
-    /// For a volume that is being destroyed.
-    pub fn remove_if_unwanted(&self, dir: &Dir) -> io::Result<()> {
-        if self.wanted.load(Ordering::Relaxed) != 1 {
-            return Ok(());
+    /// If a log has just taken from it, the share of the wanted size that is left.
+    pub fn left_by_a_log(&self, dir: &Dir) -> Option<f64> {
+        let left = || held_in(dir) as f64 / self.wanted().max(1) as f64;
+        self.has_paid_a_log.swap(false, Relaxed).then(left)
+    }
+
+    /// Takes back what it lacks. The reserve of a volume that is being destroyed goes too.
+    pub fn note_removal(&self, dir: &Dir) -> io::Result<()> {
+        let wanted = *lock(&self.wanted);
+        match wanted {
+            Some(0) => {
+                let _changing = lock(&self.changing);
+                return dir.remove_if_present(NAME);
+            }
+            Some(wanted) if self.is_short.load(Relaxed) => {
+                let _changing = lock(&self.changing);
+                // The next question for the room tries again.
+                _ = self.resize(dir, wanted);
+            }
+            _ => {}
         }
-        let _changing = self.lock();
-        dir.remove_if_present(NAME)
+        Ok(())
     }
 
     /// Brings the file to its size, and says how much the disk would take. If the file does not fit, that is
-    /// only what it holds, whatever is said to be `free`.
-    pub fn room(&self, dir: &Dir, free: impl Fn() -> u64) -> u64 {
-        let mut quota = self.lock();
-        let wanted @ 1.. = self.wanted.load(Ordering::Relaxed).saturating_sub(1) else {
-            return free();
-        };
-        match hold(dir, wanted, &mut quota, &free) {
+    /// only what it holds, whatever is said to be `free`. `small` is the size of a volume that has no segments.
+    pub fn room(&self, dir: &Dir, free: impl Fn() -> u64, small: Option<u64>) -> u64 {
+        let mut search = lock(&self.changing);
+        let wanted @ 1.. = self.wanted() else { return free().saturating_add(held_in(dir)) };
+        let next_at = small.filter(|it| *it >= search.next_at).map(|it| it + PROBED_GROWTH);
+        search.next_at = next_at.unwrap_or(search.next_at);
+        // A tmpfs would have to find all that memory.
+        let looks =
+            next_at.is_some() && fstatfs(dir).is_ok_and(|it| it.filesystem_type() != TMPFS_MAGIC);
+        match self.hold(dir, wanted, (&mut search.found, looks), &free) {
             Ok(room) => room,
             Err(error) if is_full(&error) => 0,
             // The volume then has only the file system's word.
@@ -79,84 +129,166 @@ impl ReserveFile {
     pub fn spend_on<T>(
         &self,
         dir: &Dir,
+        spending: Spending,
         mut write: impl FnMut() -> io::Result<T>,
     ) -> io::Result<T> {
-        let mut changing = None;
-        loop {
-            match write() {
-                Err(error) if is_full(&error) && self.is_wanted() => {
-                    changing.get_or_insert_with(|| self.lock());
-                    if !shrink(dir).unwrap_or(false) {
-                        return Err(error);
-                    }
-                }
-                written => return written,
-            }
+        let mut written = write();
+        if !written.as_ref().is_err_and(is_full) {
+            return written;
         }
+        let _changing = lock(&self.changing);
+        let (needed, floor) = match spending {
+            Spending::OnALog(bytes) => (bytes as u64, 0),
+            Spending::OnARewrite(bytes) => (bytes as u64, KEPT_FOR_LOGS),
+        };
+        let before = held_in(dir);
+        let (mut held, mut share) = (before, (needed + 2 * BLOCK).next_multiple_of(BLOCK));
+        // A probe may have had the room.
+        written = write();
+        while written.as_ref().is_err_and(is_full) && held > floor && needed <= before - floor {
+            let Ok(left) = shrink(dir, held.saturating_sub(share).max(floor)) else { break };
+            (held, share, written) = (left, 2 * share, write());
+        }
+        if held < before {
+            _ = open(dir).and_then(|file| grow(&file, held, before));
+            self.is_short.store(true, Relaxed);
+            self.has_paid_a_log.fetch_or(matches!(spending, Spending::OnALog(_)), Relaxed);
+        }
+        written
     }
 
-    fn lock(&self) -> MutexGuard<'_, Option<HiddenQuota>> {
-        self.changing.lock().expect("no disk operation panics")
+    /// Returns the room, which includes what the file holds.
+    fn hold(
+        &self,
+        dir: &Dir,
+        wanted: u64,
+        (quota, looks_for_one): (&mut Option<HiddenQuota>, bool),
+        free: impl Fn() -> u64,
+    ) -> io::Result<u64> {
+        let step = step_for(wanted);
+        if let Some(HiddenQuota { bytes, .. }) =
+            quota.filter(|it| it.met.elapsed() < PROBE_INTERVAL)
+        {
+            let room = bytes.saturating_sub(sealed_bytes(dir)?);
+            let aim = wanted.min(room / step * step);
+            let held = self.resize(dir, aim)?;
+            if held >= aim {
+                return Ok(room.min(free().saturating_add(held)).max(held));
+            }
+        }
+        let kept = self.resize(dir, wanted)?;
+        let probes = kept >= wanted && (quota.is_some() || looks_for_one);
+        let aim = if probes {
+            kept + PROBE_BYTES.min(free() / PROBE_SHARE) / step * step
+        } else {
+            wanted
+        };
+        let (held, free_beside) = match probes {
+            true => probe(&open(dir)?, kept, aim, &free)?,
+            false => (kept, free()),
+        };
+        let is_hidden = held < aim && free_beside > LEAST_HIDDEN_STEPS * step_for(aim);
+        let sealed = is_hidden.then(|| sealed_bytes(dir)).transpose()?;
+        *quota = sealed.map(|it| HiddenQuota { bytes: it + held, met: Instant::now() });
+        Ok(if held < aim { held } else { free().saturating_add(kept) })
+    }
+
+    /// Returns how much it then holds.
+    fn resize(&self, dir: &Dir, wanted: u64) -> io::Result<u64> {
+        let (file, step) = (open(dir)?, step_for(wanted));
+        let (before, aim) = (held_by(&file)?, wanted.next_multiple_of(step));
+        let held = match before {
+            _ if before >= wanted + 2 * step => cut(&file, aim)?,
+            _ if before >= wanted => before,
+            _ => match grow(&file, before, aim)? {
+                // It leaves a little, since a sync needs room too.
+                held if held < aim => cut(&file, held.saturating_sub(LEAST_STEP).max(before))?,
+                held => held,
+            },
+        };
+        self.is_short.store(held < wanted, Relaxed);
+        Ok(held)
     }
 }
 
-/// Returns the room, which includes what the file holds.
-fn hold(
-    dir: &Dir,
-    wanted: u64,
-    quota: &mut Option<HiddenQuota>,
-    free: impl Fn() -> u64,
-) -> io::Result<u64> {
-    let step = step_for(wanted);
-    if let Some(HiddenQuota { bytes, .. }) = quota.filter(|it| it.met.elapsed() < PROBE_INTERVAL) {
-        let room = bytes.saturating_sub(sealed_bytes(dir)?);
-        let aim = wanted.min(room / step * step);
-        let held = resize(dir, aim, step)?;
-        if held >= aim {
-            return Ok(room.min(free().saturating_add(held)).max(held));
-        }
-    }
-    // A probe must not take the last of a disk that others share.
-    let aim = wanted + quota.map_or(0, |_| PROBE_BYTES.min(free() / 2));
-    let held = resize(dir, aim, step)?;
-    let is_hidden = held < aim && free() > LEAST_HIDDEN_STEPS * step;
-    let sealed = is_hidden.then(|| sealed_bytes(dir)).transpose()?;
-    *quota = sealed.map(|it| HiddenQuota { bytes: it + held, met: Instant::now() });
-    let kept = resize(dir, wanted.min(held), step)?;
-    Ok(if held < aim { held } else { free().saturating_add(kept) })
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no disk operation panics")
 }
 
 fn sealed_bytes(dir: &Dir) -> io::Result<u64> {
-    let names = dir.list()?.into_iter().filter(|name| FileName::parse(name).is_some());
+    allocated_to(dir, |_| true)
+}
+
+/// The blocks of those of the volume's files that are `chosen`.
+pub(super) fn allocated_to(dir: &Dir, chosen: impl Fn(FileName) -> bool) -> io::Result<u64> {
+    let names = dir.list()?.into_iter().filter(|name| FileName::parse(name).is_some_and(&chosen));
     let files = names.filter_map(|name| dir.open_if_regular(&name).transpose());
     files.map(|file| Ok(file?.metadata()?.blocks() * 512)).sum()
 }
 
-/// Btrfs frees no part of an extent, and needs room to cut a block. So every size is a multiple of a power of two.
+/// How much of `aim` a file with no name can take, for a moment.
+pub(super) fn room_found_in(dir: &Dir, aim: u64) -> io::Result<u64> {
+    let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
+    let file = File::from(rustix::fs::openat(dir, ".", flags, Mode::RUSR)?);
+    grow_with(allocate, &file, 0, aim.min(PROBE_BYTES))
+}
+
+/// Btrfs frees no part of an extent. So the file is made of small ones, which end at multiples of a power of two.
 fn step_for(size: u64) -> u64 {
     (size / STEPS).next_power_of_two().max(LEAST_STEP)
 }
 
-/// Returns how much it then holds.
-fn resize(dir: &Dir, wanted: u64, step: u64) -> io::Result<u64> {
-    let file = match dir.open_to_rewrite(NAME) {
+fn open(dir: &Dir) -> io::Result<File> {
+    match dir.open_to_rewrite(NAME) {
         Err(error) if error.kind() == ErrorKind::NotFound => dir.create(NAME),
         opened => opened,
-    }?;
+    }
+}
+
+fn held_by(file: &File) -> io::Result<u64> {
     let found = file.metadata()?;
     // A copy of it may be a hole.
-    let before = if found.blocks() * 512 < found.len() { 0 } else { found.len() };
-    if before >= wanted + 2 * step {
-        return cut(&file, wanted.next_multiple_of(step));
+    Ok(if found.blocks() * 512 < found.len() { 0 } else { found.len() / BLOCK * BLOCK })
+}
+
+fn held_in(dir: &Dir) -> u64 {
+    dir.open_to_rewrite(NAME).and_then(|file| held_by(&file)).unwrap_or(0)
+}
+
+/// Grows the file from `kept` towards `aim` for a moment. Returns how far it got, and what was `free` then.
+fn probe(file: &File, kept: u64, aim: u64, free: impl Fn() -> u64) -> io::Result<(u64, u64)> {
+    let held = match grow_with(allocate, file, kept, aim) {
+        // To write so much would take too long.
+        Err(error) if Errno::from_io_error(&error) == Some(Errno::OPNOTSUPP) => aim,
+        held => held?,
+    };
+    let free_beside = free();
+    cut(file, kept).map(|_| (held, free_beside))
+}
+
+/// Grows the file from `held` towards `aim`, as far as the disk has room. Returns how much it then holds.
+fn grow(file: &File, held: u64, aim: u64) -> io::Result<u64> {
+    match grow_with(allocate, file, held, aim) {
+        Err(error) if Errno::from_io_error(&error) == Some(Errno::OPNOTSUPP) => {
+            grow_with(write_noise, file, held, aim)
+        }
+        held => held,
     }
-    let mut held = before;
-    while held < wanted {
-        let more = step - held % step;
-        match fallocate(&file, FallocateFlags::empty(), held, more).map_err(io::Error::from) {
+}
+
+fn grow_with(
+    take: fn(&File, u64, u64) -> io::Result<()>,
+    file: &File,
+    mut held: u64,
+    aim: u64,
+) -> io::Result<u64> {
+    let mut step = step_for(aim);
+    while held < aim && step >= BLOCK {
+        let more = (step - held % step).min(aim - held);
+        match take(file, held, more) {
             Ok(()) => held += more,
-            // It leaves a step, since a sync needs a little room too.
             Err(error) if is_full(&error) => {
-                return cut(&file, held.saturating_sub(step).max(before));
+                (held, step) = (cut(file, held)?, more.next_power_of_two() / 2)
             }
             Err(error) => return Err(error),
         }
@@ -164,15 +296,23 @@ fn resize(dir: &Dir, wanted: u64, step: u64) -> io::Result<u64> {
     Ok(held)
 }
 
-/// Returns whether it had anything to give.
-fn shrink(dir: &Dir) -> io::Result<bool> {
-    let file = dir.open_to_rewrite(NAME)?;
-    let held = file.metadata()?.len();
-    let step = step_for(held);
-    match cut(&file, held.saturating_sub(step) / step * step) {
+fn allocate(file: &File, offset: u64, bytes: u64) -> io::Result<()> {
+    Ok(fallocate(file, FallocateFlags::empty(), offset, bytes)?)
+}
+
+/// For a file system with no `fallocate`. It might store zeros in no room at all.
+fn write_noise(file: &File, offset: u64, bytes: u64) -> io::Result<()> {
+    let mut noise = vec![0; bytes as usize];
+    blake3::Hasher::new_keyed(Secret::random().expose()).finalize_xof().fill(&mut noise);
+    file.write_all_at(&noise, offset).and_then(|()| file.sync_data())
+}
+
+/// Returns how much it then holds.
+fn shrink(dir: &Dir, length: u64) -> io::Result<u64> {
+    match cut(&dir.open_to_rewrite(NAME)?, length) {
         // On a disk that is too full to record a new length, a file can still be removed.
-        Err(error) if is_full(&error) => dir.remove(NAME).map(|()| true),
-        left => Ok(left? < held),
+        Err(error) if is_full(&error) => dir.remove(NAME).map(|()| 0),
+        left => left,
     }
 }
 

@@ -1,16 +1,15 @@
 //! A volume's segments in a real directory. They never change, and can be too many to hold open.
 
 use super::host_log::tell_host;
-use super::inherited::about;
 use super::lost;
 use super::open_segments::OpenSegments;
-use super::reserve::ReserveFile;
+use super::reserve::{ReserveFile, Spending};
 use super::segment_hashes::{SegmentHashes, has_hash};
 use super::stored::CachedPages;
 use crate::disk::{SegmentDepth, SegmentFault, lacks_a_descriptor};
 use crate::{DiskReply, DiskResult, Ends, FileName, News};
 use std::fs::File;
-use std::io::{self, ErrorKind};
+use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex, MutexGuard};
 use tallyguard_enclave::{Dir, FileId};
@@ -22,10 +21,14 @@ pub(super) struct SegmentFiles {
     growing: Mutex<Vec<(FileName, Arc<File>)>>,
     pub open: OpenSegments,
     pub hashes: SegmentHashes,
-    pub reserve: ReserveFile,
+    reserve: Arc<ReserveFile>,
 }
 
 impl SegmentFiles {
+    pub fn new(reserve: Arc<ReserveFile>) -> Box<Self> {
+        Box::new(Self { reserve, ..Self::default() })
+    }
+
     pub fn append(
         &self,
         dir: &Dir,
@@ -34,12 +37,16 @@ impl SegmentFiles {
         ends: Ends,
     ) -> DiskResult {
         if offset == 0 {
-            let file = self.reserve.spend_on(dir, || dir.create(&name.to_string()))?;
+            let file = self
+                .reserve
+                .spend_on(dir, Spending::OnARewrite(0), || dir.create(&name.to_string()))?;
             self.growing().push((name, file.into()));
         }
         let file = self.growing().iter().find(|it| it.0 == name).map(|it| it.1.clone());
         let file = file.ok_or(ErrorKind::NotFound)?;
-        self.reserve.spend_on(dir, || file.write_all_at(bytes, offset))?;
+        self.reserve.spend_on(dir, Spending::OnARewrite(bytes.len()), || {
+            file.write_all_at(bytes, offset)
+        })?;
         file.sync_data()?;
         let Ends::File(hash) = ends else { return Ok(DiskReply::Done) };
         self.growing().retain(|it| it.0 != name);
@@ -52,11 +59,12 @@ impl SegmentFiles {
         let file = match dir.open_to_rewrite(&name) {
             Err(error) if !lacks_a_descriptor(&error) => {
                 dir.remove_if_present(&name)?;
-                self.reserve.spend_on(dir, || dir.create(&name))
+                self.reserve.spend_on(dir, Spending::OnARewrite(0), || dir.create(&name))
             }
             opened => opened,
         }?;
-        self.reserve.spend_on(dir, || file.write_all_at(bytes, 0))?;
+        self.reserve
+            .spend_on(dir, Spending::OnARewrite(bytes.len()), || file.write_all_at(bytes, 0))?;
         file.sync_data()?;
         self.open.close(segment.file);
         let reply = self.finish(dir, &file, segment)?;
@@ -85,7 +93,9 @@ impl SegmentFiles {
         for file in segments.iter().map(|it| it.file).filter(|it| self.open.is_distrusted(*it)) {
             match faults.iter().find(|it| it.0 == file) {
                 Some((_, SegmentFault::Damaged)) => {}
-                Some(_) => self.reserve.spend_on(dir, || lost::note(dir, file))?,
+                Some(_) => {
+                    self.reserve.spend_on(dir, Spending::OnALog(0), || lost::note(dir, file))?
+                }
                 None if how.0 == SegmentDepth::Length => {}
                 None => lost::forget(dir, file),
             }
@@ -106,21 +116,16 @@ impl SegmentFiles {
         }
     }
 
-    pub fn remove(&self, dir: &Dir, name: FileName) -> io::Result<()> {
+    /// For a segment that has been removed.
+    pub fn forget(&self, dir: &Dir, name: FileName) {
         self.growing().retain(|it| it.0 != name);
-        let removed = dir.remove_if_present(&name.to_string());
         self.open.close(name);
         self.hashes.forget(name);
         lost::forget(dir, name);
-        // A boot passes over a directory that has taken the name.
-        removed.or_else(|it| {
-            if it.kind() == ErrorKind::IsADirectory { Ok(()) } else { Err(about(name)(it)) }
-        })
     }
 
     pub fn note(&self, news: News) {
         match news {
-            News::Reserve(bytes) => self.reserve.want(bytes),
             News::SegmentIsDamaged(file) => {
                 self.open.distrust(file, true);
                 self.hashes.forget(file);

@@ -11,6 +11,7 @@ use std::collections::HashMap;
 use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
+use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -145,14 +146,31 @@ impl SegmentHashes {
         let Some(file) = dir.open_if_regular(&name)? else {
             return Ok(Some(SegmentFault::Missing));
         };
-        let stamp = SegmentStamp::of(&file)?;
+        let verdict = self.examine_open(dir, (listed, &file), depth, pages);
+        // An owner may empty a segment that it has removed.
+        let is_removed = || file.metadata().is_ok_and(|it| it.nlink() == 0);
+        if !matches!(verdict, Ok(None)) && is_removed() {
+            self.forget(listed.file);
+            return Ok(Some(SegmentFault::Missing));
+        }
+        verdict
+    }
+
+    fn examine_open(
+        &self,
+        dir: &Dir,
+        (listed, file): (&Listed, &File),
+        depth: SegmentDepth,
+        pages: CachedPages,
+    ) -> SegmentVerdict {
+        let stamp = SegmentStamp::of(file)?;
         if stamp.length < listed.length {
             return Ok(Some(SegmentFault::CutShort));
         }
         let matches = match depth {
             SegmentDepth::Length => file.sync_data().map(|()| None)?,
             _ => Some(is_listed(
-                StoredFile::sync(dir, &name, &file, pages)?.hash(listed.length),
+                StoredFile::sync(dir, &listed.file.to_string(), file, pages)?.hash(listed.length),
                 listed,
             )?),
         };

@@ -108,6 +108,11 @@ impl Runs {
         self.files().map(|listed| listed.length).sum()
     }
 
+    /// The sum of each run's largest segment.
+    pub fn largest_segments(&self) -> u64 {
+        self.each().filter_map(|parts| parts.iter().map(|part| part.segment.bytes()).max()).sum()
+    }
+
     pub fn shares(&self) -> RunShares {
         let (mut shares, mut last_key) = (RunShares::default(), None::<&[u8]>);
         for parts in self.each().rev() {

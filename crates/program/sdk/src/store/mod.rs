@@ -8,6 +8,7 @@ mod merge;
 mod page;
 mod page_list;
 mod table;
+mod table_size;
 #[cfg(test)]
 mod tests;
 mod usage;
@@ -15,6 +16,7 @@ mod usage;
 pub(crate) use merge::Unmerged;
 pub(crate) use page::StorePage;
 pub(crate) use table::MemoryTable;
+pub(crate) use table_size::TableSize;
 
 use crate::format::Keys;
 use crate::format::entry::KeyChange;

@@ -6,6 +6,7 @@
 use super::key_filter::KeyFilter;
 use super::page::{PAGE_BYTES, StorePage, lead_of, paginate};
 use super::page_list::PageList;
+use super::table_size::TableSize;
 use crate::format::entry::{self, Entries, KeyChange};
 use crate::segment::{KeyBounds, PageSource, ReadFailure, SegmentReader, SortedPage};
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -21,6 +22,8 @@ pub(crate) struct MemoryTable {
     pub(super) entries: usize,
     pub(super) deletions: usize,
     pub encoded_bytes: usize,
+    /// Of all that it has had.
+    longest_key: usize,
     recent_pages: RecentPages,
     /// It has had every key that was counted. Only a table above runs has one.
     filter: Option<KeyFilter>,
@@ -45,6 +48,11 @@ impl MemoryTable {
     /// The sum of its keys and values.
     pub(super) fn live_bytes(&self) -> usize {
         self.encoded_bytes - self.entries * entry::HEADER_LEN
+    }
+
+    pub(super) fn size(&self) -> TableSize {
+        let (bytes, entries) = (self.encoded_bytes as u64, self.entries as u64);
+        TableSize { bytes, entries, longest_key: self.longest_key as u64 }
     }
 
     /// The only page that can hold `key`.
@@ -115,6 +123,7 @@ impl MemoryTable {
         self.entries += 1;
         self.deletions += usize::from(entry.value.is_none());
         self.encoded_bytes += entry.encoded_len();
+        self.longest_key = self.longest_key.max(entry.key.len());
     }
 
     fn rebalance(&mut self, at: usize) {

@@ -142,6 +142,28 @@ fn nor_does_a_spill_and_no_write_is_lost_meanwhile() {
 }
 
 #[test]
+fn a_close_or_a_destroy_leaves_a_spill_that_lacks_room() {
+    for (offset, destroys) in [(0, false), (1, false), (1, true)] {
+        let ((mut rig, owner), mut content) = (small_disk(offset), Content::new());
+        rig.spills_lack_room_from = Some(offset);
+        for key in 0..TABLE_BYTES * 5 / 4 / VALUE_BYTES {
+            set(&mut rig, owner, &[key as u8], Some(&[1; VALUE_BYTES])).unwrap();
+            content.insert(vec![key as u8], vec![1; VALUE_BYTES]);
+        }
+        let instance = rig.instance(owner);
+        let ending = if destroys { instance.destroy() } else { instance.close() }.unwrap();
+        rig.wait(owner, ending).unwrap();
+        assert!(rig.overflows > 0);
+        if destroys {
+            assert_eq!(rig.disks[0].used(), 0);
+        } else {
+            let successor = rig.boot(0).unwrap();
+            assert_eq!(rig.content(successor), Ok(content));
+        }
+    }
+}
+
+#[test]
 fn a_first_spill_refuses_no_write_in_the_room_that_a_checkpoint_needed() {
     let mut rig = spilling_rig(0);
     let sizes = SegmentSizes { block: 4 << 10, ..SpillLimits::scaled_to(TABLE_BYTES / 4).sizes };

@@ -24,6 +24,7 @@ mod real_io;
 mod real_segments;
 mod renewals;
 mod rig;
+mod room;
 mod scans;
 mod segment_room;
 mod sharing;

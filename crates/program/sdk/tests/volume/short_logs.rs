@@ -25,17 +25,20 @@ fn full(seed: u64) -> (Rig, Content) {
 #[test]
 fn launches_that_each_delete_a_key_take_no_more_room_than_one_would() {
     let (mut rig, content) = full(0);
-    for key in content.keys().take(300) {
+    let first = rig.head().counter;
+    for (launch, key) in content.keys().take(300).enumerate() {
         let owner = rig.boot(0).unwrap();
         let ticket = rig.instance(owner).transact(|tx| tx.delete(key)).unwrap().1;
         rig.wait(owner, ticket).unwrap();
         rig.settle();
         rig.programs.clear();
         assert!(rig.files(0).0.len() < 16);
+        let mut made = rig.files(0).0.into_keys().filter(|it| it.counter > first);
+        assert!(launch > 290 || made.all(|it| it.kind == FileKind::Log), "a checkpoint has fitted");
     }
     let owner = rig.boot(0).unwrap();
     assert!(rig.content(owner).unwrap().into_iter().eq(content.into_iter().skip(300)));
-    assert!(rig.overflows > 0);
+    assert_eq!(rig.overflows, 0);
 }
 
 #[test]

@@ -250,7 +250,7 @@ fn a_sort_that_outgrows_its_memory_goes_to_the_volume_or_is_refused_for_want_of_
             }
         }
         assert_eq!(volume.scan("").unwrap(), []);
-        assert_eq!(volume.put("", "").unwrap() > volume.epoch() + 1, is_stored);
+        assert_eq!(volume.delete("").unwrap() > volume.epoch() + 1, is_stored);
     }
 }
 

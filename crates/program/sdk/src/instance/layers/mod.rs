@@ -21,7 +21,6 @@ pub(super) use pace::PaceTime;
 use super::backoff::Backoff;
 use super::bare::BareInstance;
 use super::ownership::{Course, Ownership};
-use super::{Output, Outputs};
 use crate::disk::{DiskOp, DiskReply, DiskResult, FileKind, FileName, Lane, News, is_shortage};
 use crate::format::Keys;
 use crate::segment::ReadFailure;
@@ -88,14 +87,6 @@ pub(super) struct LayerFiles {
     has_just_checked: bool,
     /// From a freeze until the files that the spill replaces are gone.
     is_spilling: bool,
-    /// The reserve lends this much to a spill of more than one table, such as the first, until the files that
-    /// it replaces are gone.
-    lent_bytes: usize,
-    /// The length of the last write that was refused for lack of room, until another has been taken.
-    refused_bytes: usize,
-    /// A write was refused for lack of room, and no record has been sealed yet.
-    wants_to_begin: bool,
-    told_reserve: Option<u64>,
 }
 
 impl LayerFiles {
@@ -129,10 +120,6 @@ impl LayerFiles {
             has_compacted: false,
             has_just_checked: false,
             is_spilling: false,
-            lent_bytes: 0,
-            refused_bytes: 0,
-            wants_to_begin: false,
-            told_reserve: None,
         })
     }
 
@@ -148,11 +135,16 @@ impl LayerFiles {
     }
 
     pub fn wants_tick(&self) -> bool {
-        self.is_resting || self.spill_rests || self.upkeep_rests || self.listing.has_readers()
+        self.is_resting
+            || self.spill_rests
+            || self.room.is_paused()
+            || self.upkeep_rests
+            || self.listing.has_readers()
     }
 
     pub fn tick(&mut self, ownership: &Ownership) {
         self.pace.tick();
+        self.room.tick();
         if self.is_resting && self.backoff.tick(false, 0) {
             self.is_resting = false;
         }
@@ -167,20 +159,7 @@ impl LayerFiles {
         }
     }
 
-    pub fn next_news(
-        &mut self,
-        ownership: &Ownership,
-        store: &Store,
-        backlog: usize,
-    ) -> Option<News> {
-        let reserve = match ownership.course {
-            Course::Destroy => 0,
-            _ => self.room.to_hold(self.owed(store, backlog)),
-        };
-        if self.told_reserve.replace(reserve) != Some(reserve) {
-            self.room.ask_again();
-            return Some(News::Reserve(reserve));
-        }
+    pub fn next_news(&mut self, ownership: &Ownership, store: &Store) -> Option<News> {
         self.scrub.note_confirmed(ownership.watermarks.confirmed, store.runs());
         self.scrub.news.pop_front().or_else(|| self.room.warning())
     }
@@ -190,10 +169,6 @@ impl LayerFiles {
 impl LayerFiles {
     pub fn needs_an_inventory(&self) -> bool {
         self.listing.is_outdated()
-    }
-
-    pub fn wants_a_record(&self) -> bool {
-        self.needs_an_inventory() || self.wants_to_begin
     }
 
     pub fn list_at(&mut self, counter: u64, store: &Store) -> impl Iterator<Item = Listed> {
@@ -272,7 +247,6 @@ impl LayerFiles {
     pub fn rest_the_spill(&mut self, store: &mut Store) {
         self.pace.forget_spilled(self.spill.as_ref().map_or(0, |build| build.synced_bytes));
         self.give_up(Lane::Background, store, None);
-        self.room.ask_again();
         self.spill_rests = true;
     }
 
@@ -314,7 +288,7 @@ impl LayerFiles {
     pub fn continue_spill(&mut self, keys: &Keys, acked: u64, store: &mut Store) -> Option<DiskOp> {
         self.land(Lane::Background, store);
         let (file, place) = self.next_name(Lane::Background, acked);
-        if self.spill.is_none() && !self.spill_rests {
+        if self.spill.is_none() && self.may_continue_the_spill() {
             let job = store.next_spill(keys, file, self.limits.sizes)?;
             self.spill = Some(SegmentBuild::new(job, file, place));
             self.serial = self.serial.wrapping_add(1);
@@ -325,7 +299,6 @@ impl LayerFiles {
     pub fn spill_piece_synced(&mut self) {
         let bytes = self.spill.as_mut().map_or(0, SegmentBuild::append_done);
         self.pace.note_spilled(bytes);
-        self.room.note_written(bytes);
     }
 
     /// Starts what the merge lane is free for. `may_begin` is false while no record can follow a step.
@@ -335,29 +308,23 @@ impl LayerFiles {
         ownership: &Ownership,
         (may_begin, backlog): (bool, usize),
         store: &mut Store,
-        out: &mut Outputs,
-    ) {
+    ) -> Option<DiskOp> {
         self.listing.note_acked(ownership.acked());
         self.land(Lane::Merge, store);
         self.scrub.note_confirmed(ownership.watermarks.confirmed, store.runs());
-        let is_serving = ownership.course == Course::Serve;
-        // The writes that a close has to finish may be waiting for merges.
-        let may_begin = may_begin && (is_serving || backlog > 0);
-        if self.merge.is_none() && self.may_merge && may_begin && !self.is_resting {
-            self.begin_merge(keys, ownership.acked(), store, backlog);
+        let may_begin = may_begin && self.may_begin_merges(ownership.course, backlog);
+        if self.merge.is_none() && self.may_merge && may_begin {
+            self.begin_merge(keys, ownership.acked(), store);
         }
-        if self.merge_task.is_none()
-            && let Some((task, op)) = self
-                .next_upkeep(ownership.course, store)
-                .or_else(|| Some((MergeTask::Piece, self.merge.as_mut()?.next_append()?)))
-        {
-            self.merge_task = Some(task);
-            out.push_back(Output::Disk(Lane::Merge, op));
-        }
+        self.merge_task.is_none().then_some(())?;
+        let (task, op) = (self.next_upkeep(ownership.course, store))
+            .or_else(|| Some((MergeTask::Piece, self.merge.as_mut()?.next_append()?)))?;
+        self.merge_task = Some(task);
+        Some(op)
     }
 
-    fn begin_merge(&mut self, keys: &Keys, acked: u64, store: &mut Store, backlog: usize) {
-        let is_tight = self.is_tight(store, backlog);
+    fn begin_merge(&mut self, keys: &Keys, acked: u64, store: &mut Store) {
+        let is_tight = self.is_tight();
         if is_tight && !std::mem::replace(&mut self.has_compacted, true) {
             store.compact();
         }
@@ -373,6 +340,7 @@ impl LayerFiles {
         let (sizes, largest) = (self.limits.sizes, self.largest_merge());
         if has_room && let Some(job) = store.next_merge(keys, file, sizes, largest) {
             self.merge = Some(SegmentBuild::new(job, file, place));
+            self.room.note_step();
             (self.serial, self.has_just_checked) = (self.serial.wrapping_add(1), false);
         }
     }
@@ -395,7 +363,6 @@ impl LayerFiles {
             (Some(MergeTask::Piece), Ok(_)) => {
                 let bytes = self.merge.as_mut().map_or(0, SegmentBuild::append_done);
                 self.pace.note_merged(bytes);
-                self.room.note_written(bytes);
             }
             (Some(MergeTask::Piece), Err(_)) => self.rest(store),
             (None, _) => {}
@@ -407,7 +374,6 @@ impl LayerFiles {
     }
 
     pub fn check(&mut self, store: &mut Store) {
-        self.room.ask_again();
         if self.scrub.plan(store.runs()) {
             store.forget_damage();
         }

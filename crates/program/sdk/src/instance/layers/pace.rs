@@ -16,7 +16,7 @@ const PATIENCE_SHARE: u32 = 4;
 const FREE_TABLE_SHARE: usize = 4;
 
 /// When a write was queued, in the ticks of a [`WritePace`].
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct PaceTime(u32);
 
 #[derive(Default)]
@@ -30,6 +30,7 @@ pub(super) struct WritePace {
     logged: usize,
     /// What merges have to write before the next record.
     owed_merging: usize,
+    closed: Option<PaceTime>,
 }
 
 impl WritePace {
@@ -91,9 +92,20 @@ impl WritePace {
         self.owed_merging = self.owed_merging.saturating_sub(bytes);
     }
 
+    /// Whether what began at that time may still wait for merges.
+    pub fn is_patient(&self, since: PaceTime) -> bool {
+        TICK * self.now.0.wrapping_sub(since.0) < self.patience
+    }
+
+    /// The first call is at the start of that close.
+    pub fn may_delay_a_close(&mut self) -> bool {
+        let closed = *self.closed.get_or_insert(self.now);
+        self.is_patient(closed)
+    }
+
     /// Whether a write that was queued at that time may be logged. What it does not wait for is owed no longer.
     pub fn merges_allow(&mut self, queued: PaceTime, has_work: bool, table_bytes: usize) -> bool {
-        if !has_work || TICK * self.now.0.wrapping_sub(queued.0) >= self.patience {
+        if !has_work || !self.is_patient(queued) {
             self.owed_merging = 0;
         }
         self.owed_merging <= table_bytes / FREE_TABLE_SHARE

@@ -1,139 +1,115 @@
-//! How much of its disk a volume with segments keeps back, so that it can always delete.
-//!
-//! A deletion frees nothing until it has been logged, spilled and merged, and each of those takes room.
-//! That is the *reserve*. Writes that would take any of it are refused, unless they are deletions.
+//! What a volume with segments makes of its room: when it spills, how hard it merges, and when it warns.
 
+use super::admission::LEAST_INVENTORIES_A_LOG;
 use crate::SpillLimits;
 use crate::disk::News;
+use crate::instance::room::{RoomRule, SegmentSums};
 use crate::segment::{RunShares, Runs};
+use tallyguard_layout::Listed;
 
-/// A table takes at most this share of a small disk, or the reserve would take it all.
-const TABLES_A_DISK: u64 = 16;
-/// But it may take this share of its usual size.
-const LEAST_TABLE_SHARE: usize = 32;
-/// Beside one of each run: the merge's output, one that waits to be removed, and two for runs to come.
-const SPARE_SEGMENTS: u64 = 4;
-/// A deletion this short is taken on any disk. It is enough for the pages that deleting a few rows rewrites.
-const SHORT_DELETION_SHARE: u64 = 128;
 /// Writes are slowed in full once the upper runs are past due by this share of the base, and twice the easy tables.
 const MOST_EXCESS_SHARE: u64 = 6;
 /// Readers may keep this share of the volume in replaced segments. Then merges of more than that share wait.
 const READERS_SHARE: u64 = 32;
+/// A smaller fall of the capacity may be the file system's own.
+const LEAST_LOSS: u64 = 32 << 10;
+const LONGEST_PAUSE_TICKS: u32 = 3000;
+
+/// Another program may take each block that a merge frees, and so the whole reserve, step by step.
+#[derive(Default)]
+struct MergePause {
+    /// At the last step's start.
+    capacity: u64,
+    /// It doubles with each step that loses room.
+    last_ticks: u32,
+    ticks_left: u32,
+}
 
 pub(super) struct DiskRoom {
     limits: SpillLimits,
-    /// What the disk last said, less what has been written since.
-    free: u64,
-    /// What has been written since the disk was last asked.
-    unasked: u64,
-    is_stale: bool,
-    /// How many times it has been asked, has answered, and must answer before the last removal shows.
-    asked: u64,
-    answered: u64,
-    shows_removal: u64,
     has_warned: bool,
-    /// These four are of the runs. They take too long to find for each write.
-    pub stored: u64,
+    pause: MergePause,
+    /// These three are of the runs. They take too long to find for each write.
+    pub sums: SegmentSums,
     shares: RunShares,
     bytes_an_entry: u64,
-    for_merges: u64,
-    /// The table spills at this size.
+    /// The table spills at this size. This and the rest are the rule's last word.
     pub table_bytes: usize,
+    capacity: u64,
+    lacks_reserve: bool,
+    kept: u64,
+    spare: u64,
+    /// A write that was refused would be refused again, or any write would.
+    pub is_full: bool,
+    pub spill_fits: bool,
+    /// A merge's record would list a part of the spill. After a crash that part stays, and all of the table is
+    /// spilled again. So no merge goes on beside a spill that would not fit twice.
+    pub spills_alone: bool,
 }
 
 impl DiskRoom {
     pub fn new(limits: SpillLimits, runs: &Runs) -> Self {
         let mut room = Self {
             limits,
-            free: u64::MAX,
-            unasked: 0,
-            is_stale: true,
-            asked: 0,
-            answered: 0,
-            shows_removal: 0,
             has_warned: false,
-            stored: 0,
+            pause: MergePause::default(),
+            sums: SegmentSums::default(),
             shares: RunShares::default(),
             bytes_an_entry: 0,
-            for_merges: 0,
             table_bytes: limits.table_bytes,
+            capacity: 0,
+            lacks_reserve: false,
+            kept: 1,
+            spare: u64::MAX,
+            is_full: false,
+            spill_fits: true,
+            spills_alone: false,
         };
         room.note_runs(runs);
         room
     }
 
     pub fn note_runs(&mut self, runs: &Runs) {
-        (self.stored, self.bytes_an_entry) = (runs.stored_bytes(), runs.bytes_an_entry());
-        self.shares = runs.shares();
-        let segment = self.limits.sizes.segment_for(self.stored);
-        self.for_merges = (runs.count() as u64 + SPARE_SEGMENTS) * segment;
-        self.is_stale = true;
+        let (stored, largest) = (runs.stored_bytes(), runs.largest_segments());
+        let list = runs.encode().len() + runs.files().count() * size_of::<Listed>();
+        let lists = (LEAST_INVENTORIES_A_LOG * list) as u64;
+        self.sums =
+            SegmentSums { stored, runs: runs.count(), largest, lists, ..SegmentSums::default() };
+        (self.shares, self.bytes_an_entry) = (runs.shares(), runs.bytes_an_entry());
     }
 
-    pub fn note_written(&mut self, bytes: usize) {
-        self.free = self.free.saturating_sub(bytes as u64);
-        self.unasked += bytes as u64;
-        self.is_stale |= self.unasked > (self.table_bytes / 8) as u64;
+    pub fn follow(&mut self, rule: &RoomRule, is_full: bool, frozen: u64) {
+        (self.table_bytes, self.kept, self.spare) = (rule.table_bytes(), rule.kept(), rule.spare());
+        (self.is_full, self.spill_fits) = (is_full || self.spare == 0, rule.rewrite_fits());
+        self.spills_alone = self.spare < frozen;
+        let used = rule.segments.map_or(0, |it| it.used);
+        (self.capacity, self.lacks_reserve) = (rule.capacity, rule.capacity < used + self.kept);
+        if !self.lacks_reserve {
+            (self.pause.last_ticks, self.pause.ticks_left) = (0, 0);
+        }
     }
 
-    /// At least this much has come back. It counts until the disk's next answer.
-    pub fn note_freed(&mut self, bytes: usize) {
-        (self.free, self.is_stale) = (self.free.saturating_add(bytes as u64), true);
-        self.shows_removal = self.asked + 1;
+    /// Call it as a merge's step begins. The next waits if the last has lost some of the reserve.
+    pub fn note_step(&mut self) {
+        let before = std::mem::replace(&mut self.pause.capacity, self.capacity);
+        let has_lost = self.lacks_reserve && self.capacity + LEAST_LOSS < before;
+        let last = self.pause.last_ticks;
+        self.pause.last_ticks =
+            if has_lost { (2 * last + 1).min(LONGEST_PAUSE_TICKS) } else { last * 7 / 8 };
+        self.pause.ticks_left = if has_lost { self.pause.last_ticks } else { 0 };
     }
 
-    pub fn may_have_grown(&self) -> bool {
-        self.answered < self.shows_removal
+    pub fn is_paused(&self) -> bool {
+        self.pause.ticks_left > 0
     }
 
-    pub fn ask_again(&mut self) {
-        self.is_stale = true;
-    }
-
-    pub fn take_request(&mut self) -> bool {
-        self.asked += u64::from(self.is_stale);
-        std::mem::take(&mut self.is_stale)
-    }
-
-    pub fn take_answer(&mut self, free: u64) {
-        (self.free, self.unasked, self.answered) = (free, 0, self.answered + 1);
-        let most = self.limits.table_bytes;
-        let share = free.saturating_add(self.stored) / TABLES_A_DISK;
-        // A size that followed each answer would move the reserve, and so the next answer.
-        let steady = (share / 2 + 1).next_power_of_two();
-        self.table_bytes = (steady.min(most as u64) as usize).max(most / LEAST_TABLE_SHARE);
-    }
-
-    /// For a table's worth of deletions, in a log and then in a run, and for the merges that they need.
-    fn reserve(&self) -> u64 {
-        2 * self.table_bytes as u64 + self.for_merges
-    }
-
-    /// What the disk must hold for it. Writes that have been taken can owe more than the reserve's two tables, as
-    /// when others' files have just shrunk the table.
-    pub fn to_hold(&self, owed: usize) -> u64 {
-        self.reserve().max(owed.next_multiple_of(self.table_bytes) as u64 + self.for_merges)
-    }
-
-    /// What is left beside the reserve, once the `owed` bytes that are in memory have been written.
-    pub fn spare(&self, owed: usize) -> u64 {
-        self.free.saturating_sub(self.reserve() + owed as u64)
-    }
-
-    pub fn holds(&self, bytes: usize) -> bool {
-        self.free > bytes as u64
-    }
-
-    /// Whether a write of `bytes` may be taken. It is written twice before it is merged.
-    pub fn admits(&self, bytes: usize, is_deletion: bool, owed: usize) -> bool {
-        let is_short = bytes as u64 <= self.limits.table_bytes as u64 / SHORT_DELETION_SHARE;
-        let kept = if is_deletion { self.for_merges } else { self.reserve() };
-        is_deletion && is_short || self.free > kept + (owed + 2 * bytes) as u64
+    pub fn tick(&mut self) {
+        self.pause.ticks_left = self.pause.ticks_left.saturating_sub(1);
     }
 
     /// From 0 while the disk is roomy, to 1 when nothing is spare. Above 0, everything is merged.
-    pub fn tightness(&self, owed: usize) -> f64 {
-        (1.0 - self.spare(owed) as f64 / self.roomy() as f64).max(0.0)
+    pub fn tightness(&self) -> f64 {
+        (1.0 - self.spare as f64 / self.roomy() as f64).max(0.0)
     }
 
     /// From 0 while merges keep the runs near the size of their data, to 1 when writes have left them far behind.
@@ -148,29 +124,29 @@ impl DiskRoom {
     /// A merge frees nothing that a reader holds, so beside a long one it would only make a second copy. But
     /// readers that follow each other without end must not stop it for good. They never get the reserve.
     pub fn largest_merge(&self, held: u64) -> u64 {
-        let most = (self.stored / READERS_SHARE).max(self.table_bytes as u64);
+        let most = (self.sums.stored / READERS_SHARE).max(self.table_bytes as u64);
         match held {
-            1.. if self.spare(0) == 0 => self.limits.sizes.segment_for(self.stored),
+            1.. if self.spare == 0 => self.limits.sizes.segment_for(self.sums.stored),
             _ if held > most && self.overgrowth() < 1.0 => most,
             _ => u64::MAX,
         }
     }
 
     fn roomy(&self) -> u64 {
-        self.reserve() + self.stored / 16
+        self.kept + self.sums.stored / 16
     }
 
     /// Merges free room and writes take it all the time, so it warns again only after the disk has had plenty.
     pub fn warning(&mut self) -> Option<News> {
-        let spare = self.spare(0);
-        self.has_warned &= spare < 2 * self.roomy() + self.stored / 2;
+        let (stored, spare) = (self.sums.stored, self.spare);
+        self.has_warned &= spare < 2 * self.roomy() + stored / 2;
         let is_due = spare < self.roomy() && !std::mem::replace(&mut self.has_warned, true);
-        is_due.then_some(News::NearlyFull { stored: self.stored, spare })
+        is_due.then_some(News::NearlyFull { stored, spare })
     }
 
     /// Whether so many deletions hide enough to be spilled for the room that they will free.
     pub fn is_worth_spilling(&self, deletions: usize) -> bool {
         let hidden = (deletions as u64).saturating_mul(self.bytes_an_entry);
-        hidden >= (self.stored / 8).max(self.limits.table_bytes as u64)
+        hidden >= (self.sums.stored / 8).max(self.limits.table_bytes as u64)
     }
 }

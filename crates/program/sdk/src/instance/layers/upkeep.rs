@@ -88,7 +88,7 @@ impl LayerFiles {
             (UpkeepTask::Mending, _) => {
                 has_repaired = self.scrub.note_sound(self.proofs.end_mending().into_iter());
             }
-            (UpkeepTask::Removing(_), _) => self.note_removal(),
+            (UpkeepTask::Removing(_), _) => {}
             (UpkeepTask::Scrubbing, DiskReply::Unfinished) => self.scrub.check_is_unfinished(),
             (UpkeepTask::Scrubbing, reply) => {
                 let faults = if let DiskReply::Unsound(faults) = reply { faults } else { vec![] };

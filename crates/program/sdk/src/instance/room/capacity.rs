@@ -1,0 +1,119 @@
+//! How much a volume's files may take in all: what they take now, and the room that its disk reports.
+//!
+//! The disk measures while the files change. So an answer only gives bounds, and the capacity stays as it is
+//! while it lies within them.
+
+use crate::disk::{DiskOp, DiskReply, DiskResult, FileName, Lane};
+use std::collections::BTreeMap;
+
+/// What a lane's outstanding operation does to the files.
+#[derive(Default)]
+enum SizeChange {
+    #[default]
+    None,
+    Adding(u64),
+    Removing(Vec<FileName>, u64),
+}
+
+#[derive(Default)]
+pub(in crate::instance) struct DiskCapacity {
+    /// None until the disk has answered, and if it cannot tell.
+    bytes: Option<u64>,
+    lengths: BTreeMap<FileName, u64>,
+    /// With the appends and without the removals that are under way.
+    used: u64,
+    changes: [SizeChange; 3],
+    /// The least and the most that the files have taken since the oldest open question.
+    bounds: (u64, u64),
+    /// What has been appended since the last question.
+    pub unasked: u64,
+    is_stale: bool,
+    /// How many times the disk has been asked, has answered, and must answer before the last removal shows.
+    asked: u64,
+    answered: u64,
+    shows_removal: u64,
+}
+
+impl DiskCapacity {
+    pub fn new(files: impl Iterator<Item = (FileName, u64)>) -> Self {
+        let lengths = BTreeMap::from_iter(files);
+        Self { used: lengths.values().sum(), lengths, is_stale: true, ..Self::default() }
+    }
+
+    pub fn bytes(&self) -> Option<u64> {
+        self.bytes
+    }
+
+    pub fn used(&self) -> u64 {
+        self.used
+    }
+
+    fn surely_used(&self) -> u64 {
+        let unsure = self.changes.iter().map(|change| match change {
+            SizeChange::None => 0,
+            SizeChange::Adding(bytes) | SizeChange::Removing(_, bytes) => *bytes,
+        });
+        self.used.saturating_sub(unsure.sum())
+    }
+
+    pub fn begin(&mut self, lane: Lane, op: &DiskOp) {
+        self.changes[lane as usize] = match op {
+            DiskOp::Append { file, bytes, .. } => {
+                let bytes = bytes.len() as u64;
+                *self.lengths.entry(*file).or_default() += bytes;
+                (self.used, self.unasked) = (self.used + bytes, self.unasked + bytes);
+                SizeChange::Adding(bytes)
+            }
+            DiskOp::Remove(files) => {
+                let bytes = files.iter().filter_map(|file| self.lengths.get(file)).sum();
+                SizeChange::Removing(files.clone(), bytes)
+            }
+            DiskOp::Trim { .. } => SizeChange::Removing(Vec::new(), 0),
+            _ => SizeChange::None,
+        };
+        self.bounds = (self.bounds.0.min(self.surely_used()), self.bounds.1.max(self.used));
+    }
+
+    pub fn end(&mut self, lane: Lane, result: &DiskResult) {
+        match (std::mem::take(&mut self.changes[lane as usize]), result) {
+            (SizeChange::Removing(files, _), Ok(DiskReply::Done)) => {
+                self.used -= files.iter().filter_map(|it| self.lengths.remove(it)).sum::<u64>();
+                (self.is_stale, self.shows_removal) = (true, self.asked + 1);
+            }
+            (_, Err(_) | Ok(DiskReply::NearlyFull | DiskReply::AllButFull)) => self.is_stale = true,
+            _ => {}
+        }
+    }
+
+    /// Whether files have gone, of which it may not have known, and the disk has not answered since.
+    pub fn may_have_grown(&self) -> bool {
+        self.answered < self.shows_removal
+    }
+
+    pub fn has_asked(&self) -> bool {
+        self.asked > 0
+    }
+
+    pub fn ask_again(&mut self) {
+        self.is_stale = true;
+    }
+
+    pub fn take_request(&mut self) -> bool {
+        if self.is_stale {
+            if self.answered >= self.asked {
+                self.bounds = (self.surely_used(), self.used);
+            }
+            (self.asked, self.unasked) = (self.asked + 1, 0);
+        }
+        std::mem::take(&mut self.is_stale)
+    }
+
+    pub fn take_answer(&mut self, room: u64) {
+        self.answered = self.asked.min(self.answered + 1);
+        let (least, most) =
+            (room.saturating_add(self.bounds.0), room.saturating_add(self.bounds.1));
+        // No sum of the rule may overflow.
+        let is_known = most < u64::MAX / 4;
+        self.bytes = is_known.then(|| self.bytes.unwrap_or(least).clamp(least, most));
+    }
+}

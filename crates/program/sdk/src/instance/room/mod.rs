@@ -1,0 +1,108 @@
+//! The owner of the room for a volume's next rewrite, on a disk of any size and in signed space.
+
+mod capacity;
+mod rule;
+
+pub(super) use rule::{RoomRule, SegmentSums, WriteSize};
+
+use super::layers::PaceTime;
+use crate::disk::FileName;
+use crate::{Error, Stall};
+use capacity::DiskCapacity;
+
+const DISK_IS_FULL: &str = "disk is too full, so delete data or give the volume more room: with room to \
+    rewrite its files, the volume";
+const SPACE_IS_FULL: &str = "signed space is too full, so delete data or sign the volume with a larger \
+    --space: with room to rewrite its files, the volume";
+/// A smaller volume holds no room against other programs, since there may be many thousands of them on a disk.
+const LEAST_HOLDING_BYTES: u64 = 1 << 20;
+/// A volume with no segments asks its disk again after this share of what it keeps, and any other after this
+/// share of a table.
+const ASKING_SHARE: u64 = 8;
+
+/// A launch may be killed right after its first answer, as may every launch after it. So where rewrites are
+/// behind, that answer waits for them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum FirstAnswer {
+    /// An instance that only reads changes no file.
+    NotWritten,
+    /// Until the write that was refused would fit.
+    AwaitsRoom(PaceTime),
+    AwaitsMerges(PaceTime),
+    Given,
+}
+
+pub(super) struct VolumeRoom {
+    pub capacity: DiskCapacity,
+    has_copies: bool,
+    /// The last write that was refused, until one that is no deletion has been taken. Its table is what it adds.
+    pub refused: Option<WriteSize>,
+    /// A write was refused, and the rewrite that would make its room has to be started by a record.
+    pub wants_a_record: bool,
+    /// The question that followed a refusal has not been taken yet.
+    pub is_in_a_hurry: bool,
+    /// The table of the checkpoint that is under way.
+    pub snapshot_bytes: u64,
+    pub first_answer: FirstAnswer,
+    told_reserve: Option<u64>,
+}
+
+impl VolumeRoom {
+    pub fn new(files: impl Iterator<Item = (FileName, u64)>, has_copies: bool) -> Self {
+        Self {
+            capacity: DiskCapacity::new(files),
+            has_copies,
+            refused: None,
+            wants_a_record: false,
+            is_in_a_hurry: false,
+            snapshot_bytes: 0,
+            first_answer: FirstAnswer::NotWritten,
+            told_reserve: None,
+        }
+    }
+
+    pub fn has_written(&self) -> bool {
+        self.first_answer != FirstAnswer::NotWritten
+    }
+
+    pub fn holds_answers(&self) -> bool {
+        matches!(self.first_answer, FirstAnswer::AwaitsRoom(_) | FirstAnswer::AwaitsMerges(_))
+    }
+
+    /// Refuses a write that lacks `shortfall` bytes, but only for now if a rewrite `makes_room`.
+    pub fn refuse(&mut self, shortfall: u64, makes_room: bool) -> Error {
+        self.capacity.ask_again();
+        self.is_in_a_hurry = true;
+        if makes_room || self.capacity.may_have_grown() {
+            return Error::Unavailable(Stall::MakingRoom);
+        }
+        let limit = self.capacity.bytes().unwrap_or(0) as usize;
+        let what = if self.has_copies { SPACE_IS_FULL } else { DISK_IS_FULL };
+        Error::TooLarge { what, found: limit + shortfall as usize, limit }
+    }
+
+    /// Others may have taken or left room meanwhile.
+    pub fn ask_if_due(&mut self, rule: &RoomRule) {
+        let unit = if rule.segments.is_some() { rule.table_bytes() as u64 } else { rule.kept() };
+        if self.capacity.unasked > unit / ASKING_SHARE {
+            self.capacity.ask_again();
+        }
+    }
+
+    /// What the disk is to hold against other programs, if that is news.
+    pub fn next_reserve(&mut self, rule: &RoomRule, is_destroyed: bool) -> Option<u64> {
+        let bytes = match rule.segments {
+            _ if is_destroyed => 0,
+            Some(_) => rule.to_hold(),
+            None if self.told_reserve.is_none()
+                && self.has_written()
+                && rule.table.bytes >= LEAST_HOLDING_BYTES =>
+            {
+                rule.kept()
+            }
+            None => return None,
+        };
+        let is_news = self.told_reserve.replace(bytes) != Some(bytes);
+        is_news.then(|| self.capacity.ask_again()).map(|()| bytes)
+    }
+}

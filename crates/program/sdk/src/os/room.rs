@@ -1,0 +1,102 @@
+//! How many more bytes of a volume's files a real directory would take.
+
+use super::reserve::{ReserveFile, allocated_to, room_found_in};
+use crate::DiskReply;
+use nix::sys::statfs::{BTRFS_SUPER_MAGIC, fstatfs};
+use std::io;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+use tallyguard_enclave::Dir;
+
+/// Beside this much room, a volume with no segments need not know it exactly.
+const AMPLE_BYTES: u64 = 1 << 30;
+/// With less room than this, a disk says that it is full.
+const LEAST_REPORTED: u64 = 64 << 10;
+const COMMIT_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct DirectoryRoom {
+    pub reserve: Arc<ReserveFile>,
+    /// The data of the logs and checkpoints that the volume needs.
+    chain: AtomicU64,
+    /// From a boot until the first append. Whatever else those files take is removed before that.
+    has_leftovers: AtomicBool,
+    /// What the open log has taken ahead of its data.
+    slack: AtomicU64,
+    /// On Btrfs: what the volume's files took together with the room, and when that was last true.
+    committed: Mutex<Option<(u64, Instant)>>,
+}
+
+impl DirectoryRoom {
+    pub fn note_boot(&self, chain: u64) {
+        self.chain.store(chain, Relaxed);
+        self.has_leftovers.store(chain > 0, Relaxed);
+    }
+
+    pub fn note_append(&self, chain: u64, slack: u64) {
+        self.has_leftovers.store(false, Relaxed);
+        self.chain.store(chain, Relaxed);
+        self.slack.store(slack, Relaxed);
+    }
+
+    pub fn note_release(&self) {
+        self.slack.store(0, Relaxed);
+    }
+
+    pub fn note_removal(&self, dir: &Dir) -> io::Result<()> {
+        self.committed.lock().expect("no disk operation panics").take();
+        self.reserve.note_removal(dir)
+    }
+
+    /// What an append to a log is answered with, if the volume has a reserve.
+    pub fn reply_to_a_log(&self, dir: &Dir) -> DiskReply {
+        match self.reserve.left_by_a_log(dir) {
+            None => DiskReply::Done,
+            Some(..0.25) => DiskReply::AllButFull,
+            Some(_) => DiskReply::NearlyFull,
+        }
+    }
+
+    /// Btrfs reports neither new nor removed data until its next commit, which can be 30 s away.
+    fn committed_room(&self, dir: &Dir, reported: impl Fn() -> u64) -> io::Result<u64> {
+        let mut committed = self.committed.lock().expect("no disk operation panics");
+        let own = allocated_to(dir, |_| true)?;
+        let capacity = match committed.filter(|it| it.1.elapsed() < COMMIT_INTERVAL) {
+            Some((capacity, _)) => capacity,
+            None => {
+                rustix::fs::syncfs(dir)?;
+                committed.insert((own.saturating_add(reported()), Instant::now())).0
+            }
+        };
+        Ok(capacity.saturating_sub(allocated_to(dir, |_| true)?).min(reported()))
+    }
+
+    pub fn measure(&self, dir: &Dir, is_small: bool) -> u64 {
+        let free = || free_in(dir);
+        let chain = self.chain.load(Relaxed);
+        let reported = || self.reserve.room(dir, free, is_small.then_some(chain));
+        let is_btrfs = || fstatfs(dir).is_ok_and(|it| it.filesystem_type() == BTRFS_SUPER_MAGIC);
+        let room = match is_small && free() < AMPLE_BYTES && is_btrfs() {
+            true => self.committed_room(dir, reported).unwrap_or_else(|_| reported()),
+            false => reported(),
+        };
+        let spare = match self.has_leftovers.load(Relaxed) && room < AMPLE_BYTES {
+            true => allocated_to(dir, |it| !it.is_segment()).unwrap_or(0).saturating_sub(chain),
+            false => self.slack.load(Relaxed),
+        };
+        room.saturating_add(spare)
+    }
+}
+
+fn free_in(dir: &Dir) -> u64 {
+    // A file system that does not count its blocks says that it has none at all.
+    let Some(disk) = rustix::fs::fstatvfs(dir).ok().filter(|disk| disk.f_blocks > 0) else {
+        return u64::MAX;
+    };
+    let [for_all, for_root] =
+        [disk.f_bavail, disk.f_bfree].map(|it| it.saturating_mul(disk.f_frsize));
+    // Only a try can tell whether this process may use the blocks that ext4 keeps for root.
+    let is_worth_a_try = for_all < LEAST_REPORTED && for_root / 2 > for_all;
+    for_all.max(if is_worth_a_try { room_found_in(dir, for_root / 2).unwrap_or(0) } else { 0 })
+}

@@ -1,0 +1,55 @@
+# Room for the next rewrite
+
+A volume gets room back only by a *rewrite*: a checkpoint, a spill or a merge. Each needs room first. In release 0.7 nothing owned that room. A small volume took every write and found out
+later, and a large one guessed. Plain use then stopped volumes for good: [Z428](bugs/Z428-a-write-took-the-room-of-the-next-rewrite.md) lists the routes.
+
+## The rule
+
+[`RoomRule`](../crates/program/sdk/src/instance/room/rule.rs) admits a write only if the next rewrite would still fit. T is the table once it shows the write. The *capacity* is what the volume's files take, plus
+the room that the disk or the signed space reports. Whatever a rewrite has not finished counts as free, since a crash removes it.
+
+| The capacity must hold | With no segments | With segments, or if the write makes it spill |
+|---|---|---|
+| The files | The checkpoint and the logs, and at least T and a 16th | All of them |
+| The write's log | Nothing, since a checkpoint can take its place | Its bytes, and the backlog |
+| The table's rewrite | T | The most that a spill of T and of the frozen table can take |
+| Merges | Nothing | The largest segment of each run, four new ones, and 16 lists of segments |
+| Kept for deletions | 2 MiB, or a quarter of a tiny disk | Two tables |
+
+- A chain of logs that is longer than two tables, as before the first spill, stands in for what is kept. Its spill gives that room back.
+- The logs of a small volume stay under a *ceiling*, which is the capacity less its checkpoint. Writes that would pass it skip the log.
+- A write that adds nothing needs half the usual slack, so a full small volume still overwrites its keys.
+- No table is frozen and no checkpoint is begun unless it fits. A short deletion is taken whatever the sums say, since it is the way out for a volume that is already too full.
+- A write that a rewrite would make room for starts one, and is `unavailable`. Any other is `too_large`.
+
+## Options that were weighed
+
+| Question | Options | Choice |
+|---|---|---|
+| What does a spill take? | Its table, as in 0.7. 1.3 times that, since 1.27 was measured with keys of 1 KiB. A bound from the table's entries and its longest key. | The bound. It is about 1.06 for ordinary data, where 1.3 would refuse a volume's first spill on a disk of three times its data. Long keys beside long values can also pass 1.3. |
+| What if the first spill does not fit? | Spill earlier. Give the spill up. Refuse the write. | Refuse. The host reports the room, so it could make any small volume spill, and then see which blocks it reads. A spill's segments may be listed or have readers. |
+| How does a write wait for room? | Hold it in memory. Hold each refusal until there is room. Hold only a launch's first answer. | The last. A write in memory cannot be taken back, and reads would wait behind it. Held refusals would delay the answers that follow them. A launch that lives on merges anyway. |
+| How is the capacity known? | Count down from the disk's last answer, as in 0.7. Keep a ledger of the files, and take an answer as bounds. | The ledger. An answer is measured while appends and removals are under way, so it was wrong by up to a transaction. |
+| How does a small volume ask? | On the threads of large volumes. After a disk operation, on the thread that ran it. | The latter, so that an idle volume still has no thread of its own. |
+| How is a hidden quota found? | Hold the checkpoint's room at all times. Take 256 MiB for a moment. | The latter, at a launch's first write and after each 32 MiB of growth. |
+| What keeps others from the reserve? | Write over replaced segments. Stop merges while the reserve is short. Take room back at once, and pause after a step that lost some. | The last. The first destroys backups that are hard links, and the second wedges a volume that has filled its own disk. |
+
+## What failed
+
+- **One step of a merge for each launch was not enough.** A restart forgets its merge, and the next begins at the first key again, since a new run overlaps everything. In 500 killed launches, 222 writes were refused. So
+  the first answer waits for the whole merge, for up to a quarter of its timeout. None is refused then.
+- **A merge beside a spill listed a part of that spill.** After a crash the part stayed, and the whole table was spilled again, which did not fit. Random writes found it at their 158th seed. Now no merge goes on beside a spill that
+  would not fit twice.
+- **The lists of segments filled a log** when keys were long, since each step of a merge logs one. They are now in the sum.
+- **Btrfs reports neither new nor removed data until its next commit.** It said 15 MiB were free when 4 were, and three of four runs ended with `io`. With under 1 GiB free, a small volume now has it commit before it believes a figure, at most every 2 s.
+- **Taking room back at once did not save the reserve** from a program that appends all the time. Each step of a merge lost a little, and every deletion began another merge.
+
+## Tests
+
+[A model](../lab/models/tests/room.rs) of the rule makes random writes, rewrites and crashes, and then deletes every key. None of its 300 seeds gets stuck. Some do with each of four planted flaws. It counts a spill as 1.3 tables.
+[The same story](../crates/program/sdk/tests/volume/room.rs) runs on the real state machine, at a 64th of the sizes, where no append may find the disk full. [It also runs](../crates/cli/tests/cluster/room.rs) on real processes, with
+keys and with SQL: on tmpfs, ext4, XFS and Btrfs, under a quota, and in signed space.
+
+## Cost
+
+A volume with no segments can fill a little under half of its disk, where release 0.7 went on until it was stuck.
