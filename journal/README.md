@@ -14,6 +14,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Checkpoints](checkpoints.md) | Why may a boot believe one, and how does a full volume boot quickly? |
 | | [Spills and merges](spills-and-merges.md) | When is a segment written, listed and removed, and how does a full volume still delete? |
 | | [The room of large volumes](room-of-large-volumes.md) | How do the files stay within twice the data, and memory within 512 MiB? |
+| | [Room for the next rewrite](room.md) | Which writes may a volume take, so that it can always delete and write again? |
 | | [Volume format 4](volume-format-4.md) | How does a party with no key check a volume, and know what it may delete? |
 | | [Segments](segments.md) | How is a volume that is larger than memory read, with every byte checked and no ack held up? |
 | | [Failed syncs](failed-syncs.md) | What may a boot rest on, when Linux reports an error only once? |
