@@ -51,8 +51,8 @@ fn status_that_the_host_learns(script: &str, is_a_child: bool, told: &str) -> Op
     launch.process.await_error_line(told);
     assert_eq!(launch.finish(), Some(0));
     if learnt.is_none() {
-        writeln!(std::io::stderr(), "SKIPPED a check: this kernel's pidfds have no status")
-            .unwrap();
+        let note = b"SKIPPED a check of exit codes: this kernel's pidfds have no status\n";
+        std::io::stderr().write_all(note).unwrap();
     }
     learnt
 }

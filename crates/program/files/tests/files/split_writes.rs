@@ -2,7 +2,7 @@
 
 use crate::{Site, create};
 use std::fs::File;
-use std::io::{Seek, SeekFrom, Write};
+use std::io::{Seek, SeekFrom, Write, stderr};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
@@ -10,6 +10,8 @@ use tallyguard_files::{CommitPace, FileSystem, FuseServer, ROOT, WriteCall};
 
 const OLD: &[u8] = b"old";
 const MIB: usize = 1 << 20;
+
+type WayToWrite = fn(&Path, &[u8]) -> std::io::Result<usize>;
 
 fn after_a_crash(site: &Site, files: &FileSystem) -> Vec<u8> {
     files.acks().wait().unwrap();
@@ -34,7 +36,8 @@ fn sizes_after_crashes(write: impl FnOnce(&Path)) -> Option<(Vec<usize>, usize)>
     };
     let folder = tempfile::tempdir().unwrap();
     let session = FuseServer::new(files.clone(), 0, Box::new(find)).mount(folder.path());
-    let skip = |why| writeln!(std::io::stderr(), "SKIPPED: cannot mount: {why}").unwrap();
+    let skip =
+        |why| stderr().write_all(format!("SKIPPED: cannot mount: {why}\n").as_bytes()).unwrap();
     let _mounted = session.map_err(skip).ok()?.spawn().unwrap();
     write(&folder.path().join("log"));
     let last = after_a_crash(&site, &files);
@@ -56,7 +59,7 @@ fn at_its_end(path: &Path) -> File {
 
 #[test]
 fn a_write_at_the_end_is_whole_or_absent_however_the_kernel_splits_it() {
-    let ways: [fn(&Path, &[u8]) -> std::io::Result<usize>; 3] = [
+    let ways: [WayToWrite; 3] = [
         |path, data| File::options().append(true).open(path)?.write(data),
         |path, data| at_its_end(path).write(data),
         |path, data| File::options().write(true).open(path)?.write_at(data, OLD.len() as u64),
