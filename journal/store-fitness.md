@@ -17,6 +17,9 @@
 The probe's file has no name, since people copy and remove a running store's directory. The answer is the existing `Unusable`, so the tools of 0.7 get it right too.
 An unfit store still serves boots and reads, because its files are as good as before.
 
+A silent mesh first made a store unfit after 3 s in every case. Then a paused agent took a copy out of the count, though the store was still giving its owner receipts.
+So a volume with a linked owner gets a minute. In that minute, stopping the owner's host can leave its standby waiting for that store.
+
 ## Has it hashed this segment?
 
 To hash every segment at each start would make a restart take as long as reading the disk. To distrust any whose change time has moved would let a backup with hard links stop every write.

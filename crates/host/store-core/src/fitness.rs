@@ -13,6 +13,8 @@ use tallyguard_protocol::ids::VolumeId;
 
 /// A disk or a mesh that takes longer has failed. A tool waits five seconds for its count.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// An owner that has its link gets receipts without the mesh. Only its successor would not.
+const PATIENCE_WITH_AN_OWNER: Duration = Duration::from_secs(60);
 /// A count takes a result of this age. Anyone can ask, so these also bound the syncs and readings that counts cost.
 const FRESH_PROBE: Duration = Duration::from_millis(100);
 const FRESH_READING: Duration = Duration::from_secs(1);
@@ -68,8 +70,8 @@ struct FitnessCheck {
 }
 
 impl FitnessCheck {
-    fn is_overdue(&self, now: Duration) -> bool {
-        self.open_since.is_some_and(|since| since + PATIENCE <= now)
+    fn is_overdue(&self, patience: Duration, now: Duration) -> bool {
+        self.open_since.is_some_and(|since| since + patience <= now)
     }
 
     fn has_ended_within(&self, age: Duration, of: Duration) -> bool {
@@ -95,10 +97,11 @@ impl CheckCause {
 pub(crate) struct FitnessUnknown;
 
 impl Fitness {
-    /// By the last results.
-    pub fn fault(&self, now: Duration) -> Option<Unfitness> {
-        let stall = self.disk.is_overdue(now).then_some(Unfitness::DiskStalls);
-        let silence = self.mesh.is_overdue(now).then_some(Unfitness::MeshIsSilent);
+    /// By the last results, for a volume whose owner is or is not linked to the store.
+    pub fn fault(&self, has_owner: bool, now: Duration) -> Option<Unfitness> {
+        let stall = self.disk.is_overdue(PATIENCE, now).then_some(Unfitness::DiskStalls);
+        let patience = if has_owner { PATIENCE_WITH_AN_OWNER } else { PATIENCE };
+        let silence = self.mesh.is_overdue(patience, now).then_some(Unfitness::MeshIsSilent);
         self.mesh.fault.or(stall).or(self.disk.fault).or(silence)
     }
 
@@ -106,17 +109,18 @@ impl Fitness {
     pub fn is_fit_for_a_count(
         &mut self,
         (volume, asked_at): (VolumeId, Duration),
+        has_owner: bool,
         now: Duration,
         wake: &mut NextWake,
     ) -> Result<bool, FitnessUnknown> {
-        if self.disk.has_ended_within(FRESH_PROBE, asked_at)
-            && self.mesh.has_ended_within(FRESH_READING, asked_at)
-        {
-            return Ok(self.fault(now).is_none());
+        // An unanswered question may be for a cell that is gone, so the count's own always gets a chance.
+        let knows_the_mesh = self.mesh.has_ended_within(FRESH_READING, asked_at)
+            || (has_owner || self.mesh.is_overdue(PATIENCE, now))
+                && wake.is_due(asked_at + FRESH_READING);
+        if knows_the_mesh && self.disk.has_ended_within(FRESH_PROBE, asked_at) {
+            return Ok(self.fault(has_owner, now).is_none());
         }
-        // The unanswered question may be for a cell that is gone, so the count's own gets a chance.
-        let patience = if self.mesh.is_overdue(now) { FRESH_READING } else { PATIENCE };
-        if self.disk.is_overdue(now) || wake.is_due(asked_at + patience) {
+        if self.disk.is_overdue(PATIENCE, now) || wake.is_due(asked_at + PATIENCE) {
             return Ok(false);
         }
         self.waiting.insert(volume);

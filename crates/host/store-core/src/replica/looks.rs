@@ -171,11 +171,12 @@ impl Replica {
             };
             let may_change = lacks.map_or(self.doubt().is_some(), |it| it == Shortfall::Mending);
             let may_change = may_change && !wake.is_due(question.asked_at + COUNT_PATIENCE);
-            let asked = (self.id, question.asked_at);
+            let (asked, has_owner) =
+                ((self.id, question.asked_at), self.owners_machine().is_some());
             let (lacks, may_change) = match lacks {
                 // That the mesh has lost writes matters more.
                 Some(Shortfall::Frozen) => (lacks, may_change),
-                _ => match around.fitness.is_fit_for_a_count(asked, around.now, wake) {
+                _ => match around.fitness.is_fit_for_a_count(asked, has_owner, around.now, wake) {
                     Ok(true) if self.is_fit() => (lacks, may_change),
                     Ok(_) => (Some(Shortfall::Unusable), false),
                     Err(FitnessUnknown) => (Some(Shortfall::Mending), true),
@@ -187,7 +188,6 @@ impl Replica {
                 let group =
                     self.manifests.settled.or((question.head == Digest::EMPTY)
                         .then(|| self.manifests.latest().group_id()));
-                let has_owner = self.launches.values().any(|it| it.is_owner());
                 let cover = group
                     .filter(|_| lacks.is_none() && !self.is_on_trial())
                     .map(|group| Cover { group, has_owner });

@@ -518,7 +518,8 @@ impl Replica {
     }
 
     pub fn status(&self, around: &Surroundings) -> CopyStatus {
-        let is_fit = self.is_fit() && around.fitness.fault(around.now).is_none();
+        let has_owner = self.owners_machine().is_some();
+        let is_fit = self.is_fit() && around.fitness.fault(has_owner, around.now).is_none();
         CopyStatus {
             volume: self.id,
             head: self.heads.digest(),

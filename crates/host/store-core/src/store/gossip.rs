@@ -171,7 +171,7 @@ impl StoreCore {
         let (peers, machine) = (&self.around.peers, self.around.settings.machine);
         let peers_up = peers.machines().filter(|it| peers.is_up(*it)).count() as u64;
         let mut census = StoreCensus {
-            fault: self.around.fitness.fault(self.around.now),
+            fault: self.around.fitness.fault(false, self.around.now),
             reserved: self.around.reserved,
             capacity: self.around.settings.capacity,
             peers_up,

@@ -30,10 +30,14 @@ const FAULTS: [(Unfitness, Fault); 4] = [
 fn a_store_that_could_give_no_receipt_is_not_counted_though_it_has_the_head() {
     for (why, fault) in FAULTS {
         let mut world = World::new(3, 0);
-        let _owner = world.filled();
+        let owner = world.filled();
         assert_eq!(world.count(0), None);
         world.wait(2 * SECOND);
         fault(&mut world, true);
+        // Its present owner needs no reading.
+        let with_an_owner = (why != Unfitness::MeshIsSilent).then_some(Shortfall::Unusable);
+        assert_eq!(world.count(0), with_an_owner, "{why}");
+        world.end(owner);
         assert_eq!(world.count(0), Some(Shortfall::Unusable), "{why}");
         assert!(world.has_head(0));
         fault(&mut world, false);
@@ -49,7 +53,7 @@ fn the_metrics_show_an_unfit_store_though_nobody_asks_and_its_owner_beats() {
         let mut world = World::with_settings(3, 0, u64::MAX, periods);
         let mut owner = world.filled();
         fault(&mut world, true);
-        for _ in 0..2 * periods.look.as_secs() {
+        for _ in 0..3 * periods.look.as_secs() {
             world.beat(&mut owner);
             world.wait(SECOND);
         }
