@@ -16,3 +16,10 @@ for own files, and `a_program_that_has_closed_leaves_proof_of_its_last_ack_with_
 
 **Cost.** One more append of 40 bytes, with its sync, for each pause of a second and each close after a write. A busy volume pays nothing. The write after a pause skips one counter.
 A close waits up to a second for stores that are away.
+
+On a shared and busy machine, `kv` took this long to exit after its last write. Each figure is the median of 15 launches, and the new code was a debug build.
+
+| Two runs of each, ms | Release 0.7 | With the proof |
+|---|---|---|
+| One copy | 9.6, 9.3 | 14.3, 21.3 |
+| Three copies | 3.3, 3.6 | 5.8, 7.2 |
