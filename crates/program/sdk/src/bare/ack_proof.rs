@@ -10,7 +10,7 @@ use std::io;
 use tallyguard_enclave::Dir;
 use tallyguard_protocol::keys::Secret;
 
-pub(super) struct AckProofs {
+pub(super) struct AckProofFiles {
     /// It outlasts the instance's keys, since a close knows its last ack only once those are wiped.
     key: Secret,
     /// The last write that a name proves.
@@ -18,7 +18,7 @@ pub(super) struct AckProofs {
     names: Vec<String>,
 }
 
-impl AckProofs {
+impl AckProofFiles {
     pub fn read(driver: &Driver, listed: &[String]) -> Result<Self, Error> {
         let key = driver.derive("tallyguard bare proof of an ack", b"")?;
         let mut proofs = Self { key, acked: 0, names: Vec::new() };

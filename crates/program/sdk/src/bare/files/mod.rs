@@ -2,7 +2,7 @@
 
 mod syncs;
 
-use super::ack_proof::AckProofs;
+use super::ack_proof::AckProofFiles;
 use super::gaps::GapRecord;
 use super::in_use::{InUse, VolumeDir};
 use super::key::GapMark;
@@ -84,7 +84,7 @@ pub(super) struct StateFiles {
     /// From the boot's first sync until its second.
     look: Mutex<Option<Look>>,
     record: Mutex<GapRecord>,
-    proofs: Mutex<AckProofs>,
+    proofs: Mutex<AckProofFiles>,
     /// The head has turned out to have no files.
     has_none: AtomicBool,
     /// The files of this instance's abandoned drafts, until they are known to be gone for good.
@@ -111,7 +111,7 @@ impl StateFiles {
         listed.extend(gone.iter().cloned());
         let names = dir.prepare_sync().map_err(Error::disk)?;
         let record = GapRecord::read(&driver, &dir, &listed)?.into();
-        let proofs = AckProofs::read(&driver, &listed)?.into();
+        let proofs = AckProofFiles::read(&driver, &listed)?.into();
         let tag = bare_name::tag(&driver.derive(bare_name::PURPOSE, b"")?);
         let lists: Vec<_> = listed.iter().filter_map(|it| RetiredList::parse(it, &tag)).collect();
         let mut files = Self {
