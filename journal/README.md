@@ -18,6 +18,8 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Volume format 4](volume-format-4.md) | How does a party with no key check a volume, and know what it may delete? |
 | | [Segments](segments.md) | How is a volume that is larger than memory read, with every byte checked and no ack held up? |
 | | [Failed syncs](failed-syncs.md) | What may a boot rest on, when Linux reports an error only once? |
+| | [Reading from the disk](reading-from-the-disk.md) | How does a boot learn what the disk holds, whatever the cache shows, and what does that cost? |
+| | [The last sound copy](the-last-sound-copy.md) | When may an owner let go of the files or the memory that a new file replaces? |
 | | [The disk as a witness](disk-as-witness.md) | How does a program notice that the mesh has lost writes, with no false alarm? |
 | | [Taking over from a busy owner](busy-takeover.md) | How does a claim win against an owner that never stops writing? |
 | | [Damage under an owner](damage-under-an-owner.md) | How does an owner notice a write to a log that it is writing too? |

@@ -1,6 +1,6 @@
 //! The disk lacks bytes that the host's cache still shows, as after a failed sync whose error nobody kept.
 
-use crate::support::{Dev, SmallDisk};
+use crate::support::{Dev, SmallDisk, run};
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -51,6 +51,20 @@ fn a_boot_a_write_after_a_touch_and_a_close_each_leave_a_disk_that_boots_after_a
         let found = mesh.kv(finder, &rebooted.path.join("v")).booted().get("first");
         assert_eq!(found.map(|it| it.len()), Some(500_000), "{finder}");
     }
+}
+
+#[test]
+fn verify_judges_a_log_as_the_disk_has_it() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let at = mesh.scratch("disk");
+    let Some(disk) = SmallDisk::with_a_cache(&at) else { return };
+    let mut kv = mesh.kv("v", &disk.path.join("v")).booted();
+    kv.put("first", &"x".repeat(5000));
+    let verify =
+        || run(mesh.command(&["volume", "verify", "v", "--disk"]).arg(disk.path.join("v")));
+    verify().ok();
+    damage_beneath_the_cache(&at, &only_log(&disk.path.join("v")));
+    assert_eq!(verify().code, Some(5));
 }
 
 #[test]

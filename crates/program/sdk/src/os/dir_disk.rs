@@ -29,8 +29,12 @@ impl DiskThreads {
 
     /// A disk for the volume in `dir`, served by these threads.
     pub fn disk(&self, dir: Dir) -> DirDisk {
+        self.serve(Directory::new(dir))
+    }
+
+    fn serve(&self, files: Directory) -> DirDisk {
         DirDisk {
-            files: Arc::new(Directory::new(dir)),
+            files: Arc::new(files),
             main: self.clone(),
             background: self.clone(),
             merges: OnceLock::new(),
@@ -50,8 +54,8 @@ pub struct DirDisk {
 impl DirDisk {
     /// With a thread for each lane. A boot builds its state on the thread that read the bytes, and
     /// the allocator would not use memory again that another thread had freed.
-    pub(super) fn with_own_threads(dir: Dir) -> io::Result<Self> {
-        Ok(Self { background: DiskThreads::spawn(1)?, ..DiskThreads::spawn(1)?.disk(dir) })
+    pub(super) fn with_own_threads(files: Directory) -> io::Result<Self> {
+        Ok(Self { background: DiskThreads::spawn(1)?, ..DiskThreads::spawn(1)?.serve(files) })
     }
 }
 

@@ -4,14 +4,15 @@ use super::damage_report::DamageReport;
 use super::former::FormerFiles;
 use super::growing::Growing;
 use super::held::HeldFiles;
-use super::inherited::{CHANGED, InheritedFiles, STORE, about};
+use super::host_log::tell_host;
+use super::inherited::{CHANGED, InheritedFiles, STORE, about, is_a_marker};
 use super::needed::{NeededFiles, Rereading, check_whole};
 use super::notice::LockNotice;
 use super::open_segments::OpenSegments;
 use super::reserve::Spending;
 use super::room::DirectoryRoom;
 use super::segment_files::SegmentFiles;
-use super::stored::CachedPages;
+use super::stored::{CachedPages, StoredFile};
 use crate::disk::{KEPT_FOR_DELETIONS, ROOM_PATIENCE, is_full, is_shortage, lacks_a_descriptor};
 use crate::{BootFiles, DiskOp, DiskReply, DiskResult, FileKind, FileName, News};
 use std::fs::File;
@@ -24,6 +25,8 @@ use tallyguard_enclave::Dir;
 /// A busy owner has a few checkpoints and logs at a time, and earlier launches may have left some logs.
 const MOST_HELD: usize = 32;
 const ROOM_INTERVAL: Duration = Duration::from_millis(5);
+/// They take a second.
+const TRIES_BEFORE_A_WARNING: u64 = 200;
 /// No write waits for the room of less, such as that of the short log which a launch has taken over.
 const LEAST_AWAITED_BYTES: u64 = 128 << 10;
 /// To empty a removed file fails a backup or a boot of 0.5 that is reading it. So it may keep this part of the free room.
@@ -43,8 +46,10 @@ pub struct Directory {
     last_removal: Mutex<Option<Instant>>,
     report: Mutex<DamageReport>,
     has_shrunk: AtomicBool,
-    /// The last listing found that another instance writes here. Its cache is worth keeping.
-    has_a_writer: AtomicBool,
+    /// The last listing found that another instance writes here, or that a boot will need the cache for a repair.
+    keeps_pages: AtomicBool,
+    /// No sync follows its reads, so they go to the disk.
+    only_verifies: bool,
     /// From the claim until the instance ends.
     is_owner: AtomicBool,
     room: DirectoryRoom,
@@ -69,10 +74,20 @@ impl Directory {
             report,
             has_shrunk: AtomicBool::new(false),
             room: DirectoryRoom::default(),
-            has_a_writer: AtomicBool::new(false),
+            keeps_pages: AtomicBool::new(false),
+            only_verifies: false,
             is_owner: AtomicBool::new(false),
             segments,
         }
+    }
+
+    /// For a launch that only checks the volume.
+    pub(super) fn to_verify(dir: Dir) -> Self {
+        Self { only_verifies: true, ..Self::new(dir) }
+    }
+
+    fn pages(&self) -> CachedPages {
+        if self.keeps_pages.load(Ordering::Relaxed) { CachedPages::Keep } else { CachedPages::Drop }
     }
 
     /// Carries out `op`, and returns once it is done.
@@ -101,9 +116,7 @@ impl Directory {
                 return appended.map_err(about(file));
             }
             DiskOp::CheckSegments { segments, depth } => {
-                let has_a_writer = self.has_a_writer.load(Ordering::Relaxed);
-                let pages = if has_a_writer { CachedPages::Keep } else { CachedPages::Drop };
-                return self.segments().check(&self.dir, &segments, (depth, pages));
+                return self.segments().check(&self.dir, &segments, (depth, self.pages()));
             }
             DiskOp::Mend { segment, bytes } => {
                 return self
@@ -176,7 +189,7 @@ impl Directory {
         } else if matches!(news, News::Claimed { .. }) {
             // After a recovery no sync follows the listing.
             *self.held() = None;
-            self.has_a_writer.store(false, Ordering::Relaxed);
+            self.keeps_pages.store(false, Ordering::Relaxed);
             self.is_owner.store(true, Ordering::Relaxed);
         } else if news == News::Ended {
             self.is_owner.store(false, Ordering::Relaxed);
@@ -213,6 +226,7 @@ impl Directory {
     /// A burst of connections can use up a server's descriptors, which says nothing against its disk. `open` must
     /// be one that can be repeated. A boot fails instead, and a healing tries again by itself.
     fn with_a_descriptor<T>(&self, mut open: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+        let mut tries = 0_u64;
         loop {
             match open() {
                 Err(error)
@@ -221,6 +235,10 @@ impl Directory {
                         && !self.report().is_healing() =>
                 {
                     self.segments.get().into_iter().for_each(|it| it.open.close_all());
+                    tries += 1;
+                    if tries == TRIES_BEFORE_A_WARNING {
+                        tell_host("warning: the volume's writes wait for a free file descriptor");
+                    }
                     std::thread::sleep(ROOM_INTERVAL);
                 }
                 opened => return opened,
@@ -365,7 +383,8 @@ impl Directory {
         let is_booting = self.slot(FileKind::Log).is_none();
         let newest_log = files.iter().filter(|it| is_booting && it.kind == FileKind::Log).max();
         let writer = newest_log.and_then(|log| LockNotice::read(&self.dir, &log.to_string()));
-        self.has_a_writer.store(writer.is_some(), Ordering::Relaxed);
+        let awaits_repair = self.only_verifies && names.iter().any(|name| is_a_marker(name));
+        self.keeps_pages.store(writer.is_some() || awaits_repair, Ordering::Relaxed);
         let mut held = self.held();
         let is_contested = held.is_some();
         let held = held.insert(HeldFiles::default());
@@ -379,6 +398,11 @@ impl Directory {
     fn read(&self, name: FileName, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let (name, mut bytes) = (name.to_string(), Vec::with_capacity(length));
         self.with_open_file(&name, |mut file| {
+            if self.only_verifies {
+                bytes =
+                    StoredFile::sync(&self.dir, &name, file, self.pages())?.read(offset, length)?;
+                return Ok(());
+            }
             file.seek(SeekFrom::Start(offset))?;
             file.take(length as u64).read_to_end(&mut bytes).map(drop)
         })?;

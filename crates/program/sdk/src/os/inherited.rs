@@ -275,6 +275,10 @@ impl InheritedFiles {
     }
 }
 
+pub(super) fn is_a_marker(name: &str) -> bool {
+    name.rsplit_once('.').is_some_and(|(_, kind)| kind == MARKER)
+}
+
 fn create(dir: &Dir, tag: &str, kind: &str) -> io::Result<(String, File)> {
     let random = Secret::random();
     let number = u64::from_le_bytes(std::array::from_fn(|at| random.expose()[at]));

@@ -91,7 +91,7 @@ pub async fn open_in(enclave: Enclave) -> Result<Volume, Error> {
     let purpose = if is_standby(&enclave)? { Purpose::Standby } else { Purpose::Serve };
     if purpose == Purpose::Standby && !has_copies(&enclave) {
         let (link, options) = connect(&enclave)?;
-        let disk = own_disk(&enclave)?;
+        let disk = own_disk(&enclave, purpose)?;
         return promotion::stand_by(enclave, disk, link, options).await;
     }
     Volume::claim(start(enclave, purpose)?).await
@@ -121,7 +121,7 @@ fn start(enclave: Enclave, purpose: Purpose) -> Result<Arc<Driver>, Error> {
         let disk = disk_over_stores(&enclave, &link, options)?;
         return Driver::start(enclave.credentials, disk, link, options, purpose);
     }
-    let disk = own_disk(&enclave)?;
+    let disk = own_disk(&enclave, purpose)?;
     Driver::start(enclave.credentials, disk, link, options, purpose)
 }
 
@@ -142,8 +142,9 @@ fn disk_over_stores(
     CopiesDisk::new(&enclave.credentials, stores, options)
 }
 
-fn own_disk(enclave: &Enclave) -> Result<DirDisk, Error> {
-    DirDisk::with_own_threads(enclave.dir.clone()).map_err(no_threads)
+fn own_disk(enclave: &Enclave, purpose: Purpose) -> Result<DirDisk, Error> {
+    let open = if purpose == Purpose::Verify { Directory::to_verify } else { Directory::new };
+    DirDisk::with_own_threads(open(enclave.dir.clone())).map_err(no_threads)
 }
 
 pub(crate) fn is_standby(enclave: &Enclave) -> Result<bool, Error> {

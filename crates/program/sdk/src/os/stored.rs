@@ -79,6 +79,15 @@ impl<'a> StoredFile<'a> {
         Ok(hasher.finalize())
     }
 
+    /// It is short at the file's end.
+    pub fn read(mut self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let (mut read, end) = (Vec::with_capacity(length), offset + length as u64);
+        while let bytes @ [_, ..] = self.bytes_of(offset + read.len() as u64..end)? {
+            read.extend_from_slice(bytes);
+        }
+        Ok(read)
+    }
+
     /// The first bytes of `range`. There are none only at its end, or the file's.
     fn bytes_of(&mut self, range: Range<u64>) -> io::Result<&[u8]> {
         if !range.is_empty() && !self.window.contains(&range.start) {
