@@ -61,7 +61,7 @@ fn verify_judges_a_log_as_the_disk_has_it() {
     let mut kv = mesh.kv("v", &disk.path.join("v")).booted();
     kv.put("first", &"x".repeat(5000));
     let verify =
-        || run(mesh.command(&["volume", "verify", "v", "--disk"]).arg(disk.path.join("v")));
+        || run(mesh.command(&["volume", "verify", "v"]).arg("--disk").arg(disk.path.join("v")));
     verify().ok();
     damage_beneath_the_cache(&at, &only_log(&disk.path.join("v")));
     assert_eq!(verify().code, Some(5));

@@ -1,11 +1,11 @@
 //! Work that is too slow for the volume's lock.
 
-use super::proofs::UnprovenSegment;
 use crate::SpillLimits;
-use crate::disk::Lane;
-use crate::segment::{BlockSource, JobPiece, ReadFailure, SegmentJob};
+use crate::disk::{FileName, Lane};
+use crate::segment::{BlockSource, JobPiece, ReadFailure, SegmentJob, SegmentRecipe};
 use crate::store::MemoryTable;
 use std::fmt;
+use std::sync::Arc;
 
 /// The next table uses the memory of a smaller one again. Only a first spill's is this large.
 const LEAST_RELEASED_TABLE: usize = 2 * SpillLimits::DEFAULT.table_bytes;
@@ -20,6 +20,20 @@ pub(super) enum VolumeWork {
     Remake(UnprovenSegment),
     /// A table that has been spilled.
     Wipe(MemoryTable),
+}
+
+/// What it takes to make a segment again.
+#[derive(Clone)]
+pub(super) struct UnprovenSegment {
+    pub recipe: Arc<SegmentRecipe>,
+    /// A spill's, once the store has let go of it.
+    pub table: Option<Arc<MemoryTable>>,
+}
+
+impl UnprovenSegment {
+    pub fn file(&self) -> FileName {
+        self.recipe.made.file
+    }
 }
 
 /// Which build a piece is for. One that was given up can still have a piece out.

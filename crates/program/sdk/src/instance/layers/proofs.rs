@@ -3,25 +3,12 @@
 //! The ack can wait through an outage, so the check at a segment's end is not enough. Until the verdict, each
 //! keeps its recipe, and a spill its table. One that fails is made again under its own name, so the head stays true.
 
-use super::job::{VolumeJob, VolumeWork};
+use super::job::{UnprovenSegment, VolumeJob, VolumeWork};
 use crate::disk::{DiskOp, DiskReply, FileName};
 use crate::segment::SegmentRecipe;
 use crate::store::MemoryTable;
 use std::sync::Arc;
 use tallyguard_layout::Listed;
-
-#[derive(Clone)]
-pub(super) struct UnprovenSegment {
-    pub recipe: Arc<SegmentRecipe>,
-    /// A spill's, once the store has let go of it.
-    pub table: Option<Arc<MemoryTable>>,
-}
-
-impl UnprovenSegment {
-    fn file(&self) -> FileName {
-        self.recipe.made.file
-    }
-}
 
 enum MendingStage {
     Wanted,
