@@ -21,6 +21,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Reading from the disk](reading-from-the-disk.md) | How does a boot learn what the disk holds, whatever the cache shows, and what does that cost? |
 | | [The last sound copy](the-last-sound-copy.md) | When may an owner let go of the files or the memory that a new file replaces? |
 | | [The disk as a witness](disk-as-witness.md) | How does a program notice that the mesh has lost writes, with no false alarm? |
+| | [Proving the last ack](proof-of-the-last-ack.md) | How does a disk show that a recovery has lost only its last write? |
 | | [Taking over from a busy owner](busy-takeover.md) | How does a claim win against an owner that never stops writing? |
 | | [Damage under an owner](damage-under-an-owner.md) | How does an owner notice a write to a log that it is writing too? |
 | | [A writer that hashes](bare-writer.md) | How does the SDK know which of a bare program's bytes it acks? |
@@ -166,6 +167,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [One survey](one-survey.md) | What do counts, drains and stops rest on, if not one directory's register? |
 | | [When a volume has healed](when-a-volume-has-healed.md) | How can a tool know that a lost disk's receipts are void? |
 | | [Noticing lost writes in a group of six](lost-writes-among-spares.md) | Which stores must a boot hear after a recovery? |
+| | [One zone's proof of lost writes](proof-from-one-zone.md) | How can one store stop a boot, when a hostile one must not? |
 | | [The disk over stores](disk-over-stores.md) | How does a program write to, boot from and take over through its stores, and what does a write cost? |
 | | [What a write costs a store](store-threads.md) | Where do its CPU and wake-ups go, and which thread should use the disk? |
 | | [The store](stores.md) | How does a party with no key vouch for a copy, mend it from hostile peers, and know when to give it up? |
