@@ -9,12 +9,12 @@ Found by: a tester of release 0.7.
 
 **Cause.** An index holds the results of one function, and nothing in the file says which. A program that replaces `upper` everywhere needs just this rebuild after a plain SQLite has edited its backup.
 
-**Fix.** A verdict on an index now holds only for the functions that gave it. Where stand-ins are involved, an index that differs is set aside for that connection, and no read rebuilds it. A statement that needs it does:
-a write, `REINDEX` or `INDEXED BY`. That commit outdates every other connection's review, and a new bit of the stamp makes those with the built-in function compare again, in later launches too.
+**Fix.** A verdict on an index now holds only for the functions that gave it. Where stand-ins are involved, an index that differs is set aside for that connection, and no lone query rebuilds it. A statement that needs it does:
+a `BEGIN`, a write, `REINDEX` or `INDEXED BY`. That commit outdates every other connection's review, and a new bit of the stamp makes those with the built-in function compare again, in later launches too.
 
 **What failed.** The first build refused `INDEXED BY` for good, since SQLite gives that error itself. An older test of a program that replaces `upper` everywhere showed it.
 
-**Cost.** Such a program's first write inside a transaction fails, unless it has run `REINDEX`. Connections that differ rebuild the index in turns. An index that our own SQLite built is never compared, so there
+**Cost.** Connections that differ rebuild the index in turns. An index that our own SQLite built is never compared, so there
 the program must still use the same functions everywhere, as on a plain file.
 
 **Test.** `a_stand_in_on_one_connection_makes_no_connection_miss_a_row`

@@ -8,7 +8,7 @@ from functools import wraps
 from typing import Any, TypeVar, cast
 from weakref import WeakKeyDictionary
 
-from sqlalchemy import URL, Connection, Engine, Pool, QueuePool, event
+from sqlalchemy import URL, Connection, Engine, Pool, QueuePool, Transaction, event
 from sqlalchemy.dialects import registry
 from sqlalchemy.dialects.sqlite.base import SQLiteExecutionContext
 from sqlalchemy.dialects.sqlite.pysqlite import SQLiteDialect_pysqlite
@@ -133,8 +133,10 @@ def _put_failures_in_doubt(owner: type, name: str) -> None:
     setattr(owner, name, doubting)
 
 
-# Each runs hooks after a commit. A block of `begin` ends with the close.
+# Each runs hooks after a commit, which may have failed in doubt.
 _put_failures_in_doubt(SessionTransaction, "commit")
+_put_failures_in_doubt(SessionTransaction, "rollback")
+_put_failures_in_doubt(Transaction, "rollback")
 _put_failures_in_doubt(Session, "close")
 _put_failures_in_doubt(Connection, "close")
 

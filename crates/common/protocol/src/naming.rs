@@ -163,7 +163,7 @@ impl Statement for VolumeCreation {
 }
 
 impl Limits {
-    fn allow_entry(&self, names: &[String], program: Option<&str>) -> bool {
+    pub fn allow_entry(&self, names: &[String], program: Option<&str>) -> bool {
         self.orders.contains(&OrderKind::SetProgram) && self.allow_names(names, program)
     }
 

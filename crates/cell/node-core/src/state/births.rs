@@ -164,7 +164,7 @@ impl State {
 
     /// Only while no other cell can have the name.
     fn takes_plain_names(&self, rule: TicketRule) -> bool {
-        matches!(rule, TicketRule::Create(_))
+        matches!(rule, TicketRule::Create(_) | TicketRule::Take(_))
             && self.level >= PLAIN_CREATIONS_FROM_LEVEL
             && (!self.awaits_entries() || Bug::AnyCellCreatesPlainNames.is_planted())
     }

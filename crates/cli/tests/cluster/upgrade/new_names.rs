@@ -56,6 +56,8 @@ fn a_lone_cell_of_0_7_gives_each_name_to_one_command_before_and_after_its_upgrad
     await_level(&mut operator, 0, LEVEL);
     operator.shell("name=early");
     assert_is_refused(&mut operator, "--mesh third", USED);
+    operator.shell("create $today later --request 1; cmp {manifests,later}/early.manifest");
+    assert_is_refused(&mut operator, "--mesh third --request 2", USED);
     // The tools of 0.7 still create names there, and cannot have one of today's.
     operator.shell("put; name=later; create $old manifests; put");
     operator.shell("name=last; create $today manifests");

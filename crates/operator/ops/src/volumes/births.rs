@@ -18,7 +18,8 @@ use tallyguard_protocol::admin::{AdminRequest, PAGE_ITEMS};
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::ids::{Hash, VolumeId};
 use tallyguard_protocol::naming::{
-    CREATIONS_FROM_LEVEL, EntryTicket, PLAIN_CREATIONS_FROM_LEVEL, Tag, VolumeCreation,
+    CREATIONS_FROM_LEVEL, EntryStep, EntryTicket, PLAIN_CREATIONS_FROM_LEVEL, Tag, VolumeCreation,
+    VolumeEntry,
 };
 use tallyguard_protocol::order::{Action, MovingVolume, OrderRefused, PER_ORDER};
 use tallyguard_protocol::record::{Record, VolumeState};
@@ -81,24 +82,52 @@ pub fn create(
             ));
         }
     }
-    for names in spelled.chunks(PER_ORDER) {
-        let (program, nonce) = (program.map(String::from), Hash::random());
-        let creation =
-            VolumeCreation { cell: leader.id(), names: names.to_vec(), program, ticket, nonce };
-        let subject = creation.hash();
-        let request = AdminRequest::Create(Box::new(signer.sign(creation)));
-        let receipt = leader.receipt(&request, subject, |_| true, timeout).context(RUN_AGAIN)?;
-        let Err(refusal) = &receipt.statement.unverified().outcome else { continue };
+    let program = program.map(String::from);
+    for names in names.chunks(PER_ORDER) {
+        let creation = |leader: &mut Leader| {
+            let names = names.iter().map(|it| it.name.clone()).collect();
+            let (cell, program, nonce) = (leader.id(), program.clone(), Hash::random());
+            let creation = VolumeCreation { cell, names, program, ticket, nonce };
+            let subject = creation.hash();
+            outcome(leader, subject, AdminRequest::Create(Box::new(signer.sign(creation))))
+        };
+        let mut created = creation(&mut leader)?;
+        // Before the cell's upgrade, this request may have entered those by order, with no ticket.
+        let own =
+            Vec::from_iter(names.iter().filter(|it| it.is_registered).map(|it| it.name.clone()));
+        let may_take =
+            signer.delegation.unverified().limits.iter().all(|it| it.allow_entry(&own, None));
+        if matches!(created, Err(OrderRefused::NotNew(_)))
+            && is_plain
+            && !own.is_empty()
+            && may_take
+        {
+            let (program, nonce) = (program.clone(), ticket.nonce(EntryStep::Take));
+            let entry = VolumeEntry { cell: leader.id(), names: own, program, nonce };
+            let (subject, request) =
+                (entry.hash(), AdminRequest::Enter(Box::new(signer.sign(entry))));
+            let _the_creation_decides = outcome(&mut leader, subject, request)?;
+            created = creation(&mut leader)?;
+        }
+        let Err(refusal) = created else { continue };
         let is_used =
-            |name: &&String| *refusal == OrderRefused::NotNew(VolumeId::new(lineage, name));
-        return Err(names.iter().find(is_used).map(|name| not_new(name, cell)).unwrap_or_else(
-            || {
-                anyhow::Error::from(refusal.clone())
-                    .context(format!("cannot enter volumes in cell {}", cell.name))
-            },
-        ));
+            |it: &&NewName| refusal == OrderRefused::NotNew(VolumeId::new(lineage, it.name));
+        return Err(match names.iter().find(is_used) {
+            Some(used) => not_new(used.name, cell),
+            None => anyhow::Error::from(refusal)
+                .context(format!("cannot enter volumes in cell {}", cell.name)),
+        });
     }
     Ok(())
+}
+
+fn outcome(
+    leader: &mut Leader,
+    subject: Hash,
+    request: AdminRequest,
+) -> Result<Result<(), OrderRefused>> {
+    let receipt = leader.receipt(&request, subject, |_| true, leader.timeout());
+    Ok(receipt.context(RUN_AGAIN)?.statement.unverified().outcome.clone())
 }
 
 fn not_new(name: &str, cell: &Cell) -> anyhow::Error {
@@ -142,7 +171,10 @@ fn enter_by_order(leader: &mut Leader, signer: &Signer, names: &[NewName]) -> Re
             let view = leader.review()?.view;
             let recorded = records(&cell, &unproved, timeout)?;
             if let Some(used) = unproved.iter().find(|it| recorded.contains(&it.id())) {
-                return Err(not_new(&used.name, &cell));
+                return Err(not_new(&used.name, &cell).context(
+                    "until its cell is upgraded, a name is refused even to the retry of a command \
+                     that was killed as it entered it",
+                ));
             }
             deciding::order_numbered(leader, signer, (view.next_order, entry.clone()), &view)?
                 .then_some(())

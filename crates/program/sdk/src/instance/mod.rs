@@ -149,7 +149,8 @@ type Outputs = VecDeque<Output>;
 pub struct Booted {
     /// The mesh's counter: after the claim, if there was one.
     pub counter: u64,
-    /// How many keys the volume has.
+    /// How many keys the volume has. Once it has spilled, this and the bytes also count the replaced and
+    /// deleted values that no merge has dropped yet.
     pub keys: usize,
     /// The sum of the keys and values.
     pub bytes: usize,
@@ -491,7 +492,7 @@ impl Instance {
         if let (Storage::Booting(_), Some(record)) = (&self.storage, &self.bare.booted)
             && let Storage::Booting(boot) = std::mem::replace(&mut self.storage, Storage::None)
         {
-            let usage = boot.loaded.store.usage();
+            let usage = boot.loaded.store.most_usage();
             self.found = (usage.keys, usage.bytes);
             let out = &mut self.bare.outputs;
             let store = ServingStore::new(*boot, record, out);

@@ -20,15 +20,22 @@ impl Store {
         })
     }
 
-    /// Exact until the first freeze. After that a key may count once for each layer that has it, and
-    /// each deletion is taken to hide a value.
-    pub fn usage(&self) -> VolumeUsage {
-        let ((values, deletions), stored) = (self.entry_counts(), self.runs.entries());
+    /// Exact until the first freeze. After that it also counts the values that newer layers hide.
+    pub fn most_usage(&self) -> VolumeUsage {
+        let stored = self.runs.entries();
         let headers = (stored.0 + stored.1) as usize * HEADER_LEN;
-        let bytes = (self.runs.stored_bytes() as usize).saturating_sub(headers)
-            + self.tables().map(MemoryTable::live_bytes).sum::<usize>();
-        let keys = values.saturating_sub(deletions);
-        VolumeUsage { keys, bytes: (bytes as u128 * keys as u128 / values.max(1) as u128) as usize }
+        VolumeUsage {
+            keys: self.entry_counts().0,
+            bytes: self.most_bytes().saturating_sub(headers),
+        }
+    }
+
+    /// The same, less one value for each deletion.
+    pub fn usage(&self) -> VolumeUsage {
+        let (most, deletions) = (self.most_usage(), self.entry_counts().1);
+        let keys = most.keys.saturating_sub(deletions);
+        let bytes = most.bytes as u128 * keys as u128 / most.keys.max(1) as u128;
+        VolumeUsage { keys, bytes: bytes as usize }
     }
 
     /// Whether [`Self::usage`] could be far too low.
@@ -57,8 +64,9 @@ impl Store {
                 bytes += entries * (entry.encoded_len() - HEADER_LEN) as f64;
             }
         }
-        // The sample can miss the table's few values, which nothing hides.
-        let keys = (keys.ceil() as usize).clamp(self.keys(), self.entry_counts().0);
+        // The sample can miss small values, however many they are.
+        let least = self.keys().max(self.usage().keys);
+        let keys = (keys.ceil() as usize).clamp(least, self.entry_counts().0);
         Ok(VolumeUsage { keys, bytes: self.live_bytes().max(bytes as usize) })
     }
 

@@ -413,6 +413,23 @@ fn usage_counts_only_the_deletions_that_hide_a_value() {
 }
 
 #[test]
+fn neither_usage_nor_a_verifier_overlooks_small_values_beside_many_deletions() {
+    let (mesh, disk) = (MemoryMesh::new(0), TrickyDisk::default());
+    let first = open(&mesh, &disk, 0, 256 << 10);
+    let names = |prefix, count| (0..count).map(move |key: u32| format!("{prefix}{key:03}"));
+    first.transact(|tx| names("a", 300).try_for_each(|key| tx.put(key, ""))).unwrap();
+    names("b", 60).for_each(|key| _ = first.put(key, [0; 20_000]).unwrap());
+    first.close().unwrap();
+    let volume = open(&mesh, &disk, 0, 1 << 20);
+    volume.transact(|tx| names("b", 60).try_for_each(|key| tx.delete(key))).unwrap();
+    assert!(volume.usage().unwrap().keys >= 300);
+    volume.transact(|tx| names("absent", 900).try_for_each(|key| tx.delete(key))).unwrap();
+    volume.close().unwrap();
+    let verified = blocking::verify(mesh.launch("v"), disk, mesh.link(), Options::default());
+    assert!(verified.unwrap().keys >= 300);
+}
+
+#[test]
 fn a_full_disk_takes_a_write_that_shrinks_a_value_which_it_has_read() {
     let (mesh, disk, volume) = spilled(0);
     volume.close().wait().unwrap();

@@ -55,7 +55,7 @@ unsafe extern "C" {
         job: c_int,
         made: *mut *mut Stmt,
     ) -> c_int;
-    pub fn tgs_calls_stand_in(statement: *mut Stmt) -> c_int;
+    pub fn tgs_stand_ins(statement: *mut Stmt) -> std::ffi::c_uint;
     pub fn tgs_real_to_text(real: f64, digits: c_int, into: *mut u8, room: c_int) -> Text;
     pub fn tgs_float_digits(db: *mut Db) -> c_int;
     pub fn tgs_set_float_digits(db: *mut Db, digits: c_int);

@@ -236,14 +236,16 @@ HIDDEN int tgs_prepare_index_job(sqlite3 *db, const char *name, int job, Vdbe **
   return sqlite3ApiExit(db, result);
 }
 
-/* Whether a statement calls a function of the program's that has the name of a built-in one. */
-HIDDEN int tgs_calls_stand_in(Vdbe *statement) {
+/* A digest of the built-in functions' names under which a statement calls the program's own, or 0. */
+HIDDEN unsigned tgs_stand_ins(Vdbe *statement) {
+  unsigned digest = 0;
   for (int at = 0; at < statement->nOp; at++) {
     if (statement->aOp[at].p4type != P4_FUNCCTX) continue;
     const FuncDef *function = statement->aOp[at].p4.pCtx->pFunc;
     const char *name = function->zName;
     int hash = SQLITE_FUNC_HASH(sqlite3UpperToLower[(u8)name[0]], sqlite3Strlen30(name));
-    if (!(function->funcFlags & SQLITE_FUNC_BUILTIN) && sqlite3FunctionSearch(hash, name)) return 1;
+    if (function->funcFlags & SQLITE_FUNC_BUILTIN || !sqlite3FunctionSearch(hash, name)) continue;
+    digest = (31 * digest + strHash(name)) | 1;
   }
-  return 0;
+  return digest;
 }

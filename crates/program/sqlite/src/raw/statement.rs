@@ -67,10 +67,10 @@ impl RawStatement {
         Self { db: db.clone(), raw, columns: RefCell::default() }
     }
 
-    /// Whether it calls a function of the program's that has the name of a built-in one.
-    pub fn calls_stand_in(&self) -> bool {
+    /// A digest of the built-in functions' names under which it calls the program's own, or 0.
+    pub fn stand_ins(&self) -> u32 {
         // SAFETY: the statement lives.
-        unsafe { api::tgs_calls_stand_in(self.raw) != 0 }
+        unsafe { api::tgs_stand_ins(self.raw) }
     }
 
     /// Runs a query, and keeps none of its rows.

@@ -1,7 +1,7 @@
 //! Compares one computed index with its table, and rebuilds it in one transaction if they differ.
 //!
 //! Connections may differ in whether they replace a built-in function. An index that may be sound for the
-//! others is rebuilt only for a statement that needs it, and they then compare it again.
+//! others is rebuilt only for a transaction or a statement that needs it, and they then compare it again.
 
 use super::{fails_the_statement, is_lasting, true_outcome, under_lock, with_progress};
 use crate::raw::{Database, IndexJob, RawStatement};
@@ -11,6 +11,10 @@ use std::ffi::CStr;
 
 const OF_OTHER_FUNCTIONS: &str =
     "it may suit connections that have another function under the same name";
+
+pub fn may_suit_others(failure: &Error) -> bool {
+    matches!(failure, Error::Sql(it) if it.message == OF_OTHER_FUNCTIONS)
+}
 
 /// Why the index must stay set aside, if it must. An error is for the program's statement to fail with.
 pub fn failure_to_check(db: &Database, name: &CStr, is_needed: bool) -> Result<Option<Error>> {
@@ -27,25 +31,26 @@ pub fn failure_to_check(db: &Database, name: &CStr, is_needed: bool) -> Result<O
 fn must_compare(stamp: &mut WriterStamp, functions: IndexFunctions) -> &mut bool {
     match functions {
         IndexFunctions::BuiltIn => &mut stamp.has_stand_ins,
-        IndexFunctions::Replaced => &mut stamp.is_rebuilt,
+        IndexFunctions::Replaced(_) => &mut stamp.is_rebuilt,
     }
 }
 
 fn check(db: &Database, name: &CStr, is_needed: bool) -> Result<()> {
-    let has_stand_in = match run(db, name, IndexJob::Compare, |job| Ok(job.calls_stand_in())) {
+    let stand_ins = match run(db, name, IndexJob::Compare, |job| Ok(job.stand_ins())) {
         // It lacks a function, which matters only if the index is due.
-        Err(error) if is_lasting(&error) => false,
+        Err(error) if is_lasting(&error) => 0,
         outcome => outcome?,
     };
-    let (own, others) = match has_stand_in {
-        true => (IndexFunctions::Replaced, IndexFunctions::BuiltIn),
-        false => (IndexFunctions::BuiltIn, IndexFunctions::Replaced),
-    };
+    let has_stand_in = stand_ins != 0;
+    let own =
+        if has_stand_in { IndexFunctions::Replaced(stand_ins) } else { IndexFunctions::BuiltIn };
     let verdict = || (name.to_owned(), own);
     let is_due = || {
         with_progress(db, |stamp, progress| {
+            let has_a_verdict = progress.sound.iter().any(|(index, _)| **index == *name);
             progress.is_unchecked(name)
-                || *must_compare(stamp, own) && !progress.sound.contains(&verdict())
+                || (*must_compare(stamp, own) || has_a_verdict)
+                    && !progress.sound.contains(&verdict())
         })
     };
     let note_sound = || {
@@ -71,7 +76,7 @@ fn check(db: &Database, name: &CStr, is_needed: bool) -> Result<()> {
         // Another connection may have rebuilt it meanwhile.
         if is_due()? {
             db.context().hold.borrow_mut().outdates_reviews = is_shared;
-            let rebuilt = rebuild(db, name, others);
+            let rebuilt = rebuild(db, name, has_stand_in);
             db.context().hold.borrow_mut().outdates_reviews = false;
             rebuilt?;
         }
@@ -87,21 +92,23 @@ fn differs(db: &Database, name: &CStr) -> Result<bool> {
     })
 }
 
-fn rebuild(db: &Database, name: &CStr, others: IndexFunctions) -> Result<()> {
+fn rebuild(db: &Database, name: &CStr, has_stand_in: bool) -> Result<()> {
     let commit = |job: RawStatement| {
         job.run(&[], &mut Values::default(), usize::MAX, false)?;
         db.query("COMMIT", &[]).map(drop)
     };
-    let warn_others =
-        |it| with_progress(db, |stamp, _| std::mem::replace(must_compare(stamp, others), it));
-    let were_warned = warn_others(true)?;
+    let before = with_progress(db, |stamp, _| {
+        let before = (stamp.is_rebuilt, stamp.has_stand_ins);
+        (stamp.is_rebuilt, stamp.has_stand_ins) = (true, stamp.has_stand_ins || has_stand_in);
+        before
+    })?;
     match run(db, name, IndexJob::RebuildInPlace, commit) {
         Err(Error::Volume(tallyguard_sdk::Error::TooLarge { what: "transaction", .. })) => {
             run(db, name, IndexJob::RebuildBeside, commit)
         }
         outcome => outcome,
     }
-    .inspect_err(|_| _ = warn_others(were_warned))
+    .inspect_err(|_| _ = with_progress(db, |it, _| (it.is_rebuilt, it.has_stand_ins) = before))
 }
 
 /// Runs `body` in a transaction of its own, unless the index is gone.

@@ -24,8 +24,8 @@ pub struct IndexReview {
     is_settled: bool,
     /// What the last check went by. Until that changes, another would end the same.
     basis: Option<Basis>,
-    /// A statement has been refused since the last check, for an index that is set aside.
-    has_refused: bool,
+    /// The next statement has been refused for an index that is set aside, or begins a transaction.
+    is_needed: bool,
     /// The indexes that it could not rebuild.
     failures: BTreeMap<CString, Error>,
     /// What was set aside as the transaction began.
@@ -44,8 +44,16 @@ impl IndexReview {
     /// Does so if a statement has been refused since the last call, and says whether one has.
     pub fn repeat_after_refusal(&mut self, db: &Database) -> bool {
         let has_refused = db.context().has_met_set_aside.take();
-        self.has_refused |= has_refused;
+        self.is_needed |= has_refused;
         has_refused.then(|| self.repeat()).is_some()
+    }
+
+    /// A transaction may write, and nothing can be rebuilt once it has begun.
+    pub fn before_transaction(&mut self) {
+        self.is_needed = true;
+        if self.failures.values().any(index::may_suit_others) {
+            self.repeat();
+        }
     }
 
     /// SQLite itself refuses an `INDEXED BY` whose index is set aside.
@@ -61,6 +69,7 @@ impl IndexReview {
     pub fn before_statement(&mut self, db: &Database, needs_no_index: bool) -> Result<()> {
         let hold = &db.context().hold;
         self.repeat_after_refusal(db);
+        let is_needed = std::mem::take(&mut self.is_needed);
         if !hold.borrow().is_reviewed() {
             *self = Self::default();
         }
@@ -74,7 +83,7 @@ impl IndexReview {
             // Another connection has dealt with them.
             self.failures.clear();
         } else if !needs_no_index {
-            match db.unseen(|| true_outcome(db, self.check_all(db))) {
+            match db.unseen(|| true_outcome(db, self.check_all(db, is_needed))) {
                 // The schema cannot be read. The statement meets that as it would on a plain file.
                 Err(error) if is_lasting(&error) => {}
                 outcome => outcome?,
@@ -99,7 +108,7 @@ impl IndexReview {
         db.set_aside(self.set_aside.clone());
     }
 
-    fn check_all(&mut self, db: &Database) -> Result<()> {
+    fn check_all(&mut self, db: &Database, is_needed: bool) -> Result<()> {
         let version = db.read_schema()?;
         let basis =
             || with_progress(db, |_, it| (version, it.unchecked.as_ref().map(BTreeSet::len)));
@@ -115,7 +124,6 @@ impl IndexReview {
             unchecked.retain(|name| !stamp.is_checked && all.contains(name));
         })?;
         self.failures.clear();
-        let is_needed = std::mem::take(&mut self.has_refused);
         for name in computed {
             let failure = index::failure_to_check(db, &name, is_needed)?;
             self.failures.extend(failure.map(|error| (name, error)));

@@ -200,6 +200,9 @@ impl SqlSession {
         }
         self.trace.tells |= commits || !kind.is_control();
         let lasts = self.nesting().lasts(kind);
+        if kind.is_control() && !self.is_open() {
+            self.review.before_transaction();
+        }
         let work =
             |session: &mut Self| session.review_if_due(needs_no_index).and_then(|()| work(session));
         let attempted = self.attempt(self.transaction.is_for_writing && !kind.is_control(), work);

@@ -47,8 +47,8 @@ pub struct ReviewProgress {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum IndexFunctions {
     BuiltIn,
-    /// A function of the program's has the name of a built-in one.
-    Replaced,
+    /// Functions of the program's have the names of built-in ones, of which this is a digest.
+    Replaced(u32),
 }
 
 impl ReviewProgress {

@@ -27,8 +27,8 @@ const FIRST_WITH_LONG_FLOATS: u32 = 3_052_000;
 pub struct WriterStamp {
     /// Every index holds what this SQLite computes.
     pub is_checked: bool,
-    /// An index may hold what the built-in functions compute, and not what the program's own under the
-    /// same names do. A connection that has those compares it again.
+    /// An index may not hold what the program's own functions under built-in names compute.
+    /// A connection that has such functions compares it again.
     pub is_rebuilt: bool,
     /// The reverse: a connection with the built-in functions compares it again.
     pub has_stand_ins: bool,

@@ -237,6 +237,40 @@ fn a_stand_in_on_one_connection_makes_no_connection_miss_a_row() {
     assert_eq!(found(&next), [6; 2]);
 }
 
+fn with_stand_in(volume: &Volume, name: &str) -> Connection {
+    let db = tallyguard_sqlite::open(volume, NAME).unwrap();
+    let change = if name == "upper" { str::to_uppercase } else { str::to_lowercase };
+    let own = move |it: &[ValueRef]| Ok(change(&String::column_result(it[0])?));
+    db.create_scalar_function(name, 1, true, own).unwrap();
+    db
+}
+
+#[test]
+fn a_program_that_replaces_a_function_everywhere_writes_in_its_first_transaction() {
+    let schema = "CREATE TABLE t (v); CREATE INDEX i ON t (upper(v)); INSERT INTO t VALUES ('é')";
+    for reads_first in [false, true] {
+        let volume = new_volume(&MemoryMesh::new(1), &MemoryDisk::default());
+        store(&volume, NAME, &plain_file(|plain| plain.execute_batch(schema).unwrap()));
+        let db = with_stand_in(&volume, "upper");
+        if reads_first {
+            assert_eq!(one::<i64>(&db, "SELECT count(*) FROM t WHERE upper(v) = 'É'"), 1);
+        }
+        transact(&db, |tx| tx.execute_batch("INSERT INTO t VALUES ('a')")).wait().unwrap();
+        assert_intact(&db);
+    }
+}
+
+#[test]
+fn connections_that_replace_different_functions_share_no_verdict() {
+    let schema = "CREATE TABLE t (a, b); CREATE INDEX i ON t (upper(a), lower(b));
+        INSERT INTO t VALUES ('é', 'b')";
+    let volume = new_volume(&MemoryMesh::new(1), &MemoryDisk::default());
+    store(&volume, NAME, &plain_file(|plain| plain.execute_batch(schema).unwrap()));
+    with_stand_in(&volume, "upper").execute_batch("INSERT INTO t VALUES ('a', 'b')").unwrap();
+    let find = "SELECT count(*) FROM t WHERE upper(a) = upper('é')";
+    assert_eq!(one::<i64>(&with_stand_in(&volume, "lower"), find), 1);
+}
+
 #[test]
 fn a_sound_index_of_any_shape_is_not_written_and_a_wrong_one_is_rebuilt() {
     let shapes = [

@@ -137,7 +137,10 @@ impl Creations {
     fn takes_the_creation(&self, run: Run) -> bool {
         match self.row {
             Row::Unknown => true,
-            Row::Unused(NO_REQUEST) => self.has(CreationTakesAnUntakenName),
+            // A lone cell's name that the register shows to be this request's is taken first.
+            Row::Unused(NO_REQUEST) => {
+                (self.may(LoneCell) && run.was_registered) || self.has(CreationTakesAnUntakenName)
+            }
             Row::Unused(ticket) => ticket == run.ticket || self.has(CreationIgnoresTheTicket),
             Row::Used => false,
         }

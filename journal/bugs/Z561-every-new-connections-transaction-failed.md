@@ -1,0 +1,14 @@
+# With a connection for each request, every write transaction failed
+
+Status: fixed
+Found by: the tester of the fixes of SQL, names and the gate
+
+**How it showed.** A program replaced `upper` everywhere, and restored a plain SQLite's file. Ten of ten requests failed. The fix of Z32 caused it.
+
+**Cause.** Only the refused connection's next statement rebuilt the index, and it was closed before that.
+
+**Fix.** Beginning a transaction counts as needing the index, so not even the first fails. Noting the need in the state that connections share failed, since that goes with the last connection.
+
+**Test.** `a_program_that_replaces_a_function_everywhere_writes_in_its_first_transaction`
+
+**Cost.** Connections that differ in their functions rebuild the index in turns, even in transactions that only read.
