@@ -61,6 +61,63 @@ fn it_acks_nothing_more_once_the_machine_has_replaced_what_is_bound_there() {
 }
 
 #[test]
+fn nor_once_the_machine_has_mounted_another_disk_there() {
+    if run(container().arg("true")).code != Some(0) {
+        return eprintln!("SKIPPED a test of a container: `unshare` cannot make one here");
+    }
+    // The machine is itself a namespace, in which the test may mount.
+    let mesh = Mesh::empty();
+    fs::create_dir(mesh.scratch("sockets")).unwrap();
+    let mut dev = tied_command("unshare");
+    dev.args([
+        "--user",
+        "--map-current-user",
+        "--keep-caps",
+        "--mount",
+        BINARY,
+        "dev",
+        "--nodes=3",
+    ]);
+    dev.arg("--dir").arg(&mesh.dir).env("TALLYGUARD_PLATFORM_DIR", mesh.scratch("sockets"));
+    let machine = Process::spawn(&mut dev).expect_ready();
+    let mut kv = Program::of(kv_in_a_container(&mesh, &["--platform-dir=sockets"])).booted();
+    let mount = |words: &[&str], at: &str| {
+        let mut mount = Command::new("nsenter");
+        mount.args(["--preserve-credentials", "--user", "--mount", "--target"]);
+        run(mount.arg(machine.pid().to_string()).arg("mount").args(words).arg(mesh.scratch(at)))
+            .ok();
+    };
+    mount(&["-t", "tmpfs", "none"], "inside");
+    mount(&["--bind", mesh.scratch("disk").to_str().unwrap()], "disk");
+    kv.put("key", "acked");
+    mount(&["-t", "tmpfs", "none"], "disk");
+    assert_eq!(kv.call(json!({"op": "put", "key": "key", "value": "lost"}))["error"], "io");
+}
+
+#[test]
+#[should_panic(expected = "was acked in the old directory")]
+fn known_issue_a_second_launch_in_one_container_notices_a_replaced_directory() {
+    let Some((_dev, mesh)) = mesh_with_sockets() else {
+        panic!("untried, so it may be that a write was acked in the old directory");
+    };
+    let script = r#"mkdir -p disk inside && mount --bind disk inside &&
+        "$@" < /dev/null > /dev/null && cp -r disk copy && mv disk old && mv copy disk && exec "$@""#;
+    let mut command = container();
+    command.current_dir(mesh.scratch("")).args(["sh", "-c", script, "sh", BINARY, "run", "kv"]);
+    command.args([
+        "--volume=a",
+        "--disk=inside",
+        "--timeout=60",
+        "--platform-dir=sockets",
+        "--mesh",
+    ]);
+    let mut kv = Program::of(Process::spawn(command.arg(&mesh.dir)));
+    let is_acked = kv.boot["ok"] == true
+        && kv.call(json!({"op": "put", "key": "a", "value": ""}))["ok"] == true;
+    assert!(!is_acked, "a write was acked in the old directory");
+}
+
+#[test]
 fn its_stop_reaches_the_enclave_and_so_does_the_end_of_the_container() {
     let Some((_dev, mesh)) = mesh_with_sockets() else { return };
     let launch = |flags: &[&str]| {

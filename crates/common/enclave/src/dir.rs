@@ -125,10 +125,13 @@ impl Dir {
         Self::new(rustix::fs::openat(handed, ".", DIRECTORY, Mode::empty())?)
     }
 
-    /// If its path is not this process's to follow, watches it through the `mountinfo` that `table` gives.
-    pub(crate) fn watch_mount(mut self, table: impl FnOnce() -> Option<File>) -> io::Result<Self> {
+    /// If its path is not this process's to follow, watches it through the `mountinfo` that `tables` gives.
+    pub(crate) fn watch_mount(
+        mut self,
+        tables: impl FnOnce() -> Option<[File; 2]>,
+    ) -> io::Result<Self> {
         if let Some(opened) = Arc::get_mut(&mut self.0).filter(|it| !it.reachable) {
-            opened.source = table().map_or(Ok(None), |it| MountSource::of(&opened.fd, it))?;
+            opened.source = tables().map_or(Ok(None), |it| MountSource::of(&opened.fd, it))?;
         }
         Ok(self)
     }

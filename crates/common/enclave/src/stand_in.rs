@@ -31,7 +31,7 @@ pub struct Handover {
     pub settings: Vec<u8>,
 }
 
-/// Follows the [`Handover`] if the host has other mounts than the platform. Comes with the host's `mountinfo`.
+/// Follows the [`Handover`] if the host has other mounts than the platform. Comes with the `mountinfo` of each.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct HostsMounts;
 
@@ -88,8 +88,8 @@ fn receive_handover() -> io::Result<Enclave> {
     let kept = platform.try_clone_to_owned().inspect(report_stage);
     *STAGE_SOCKET.lock().unwrap_or_else(PoisonError::into_inner) = kept.ok();
     // A platform that has no table to send shuts the socket.
-    let table = || channel::receive(platform).ok().map(|(HostsMounts, [table])| table.into());
-    let dir = Dir::from_fd(dir).and_then(|dir| dir.watch_mount(table));
+    let tables = || channel::receive(platform).ok().map(|(HostsMounts, it)| it.map(Into::into));
+    let dir = Dir::from_fd(dir).and_then(|dir| dir.watch_mount(tables));
     rustix::stdio::dup2_stdin(stdin)?;
     Ok(Enclave { credentials, settings, dir: dir? })
 }

@@ -240,15 +240,18 @@ impl Approved {
         shim.announce_handover()?;
         channel::send(&enclave, &self.handover, &[dir.as_fd(), stdin.as_fd()])?;
         // An enclave that does not need it may have hung up by now.
-        mounts.inspect(|table| _ = channel::send(&enclave, &HostsMounts, &[table.as_fd()]));
+        mounts.inspect(|[hosts, own]| {
+            _ = channel::send(&enclave, &HostsMounts, &[hosts.as_fd(), own.as_fd()])
+        });
         Ok(())
     }
 }
 
-/// The host's `mountinfo`, if it is in another mount namespace. No two namespaces have a mount with one id.
-fn other_mounts(host: &UnixStream) -> Option<File> {
+/// The host's `mountinfo` and the platform's, if their mount namespaces differ. No two namespaces have a mount with one id.
+fn other_mounts(host: &UnixStream) -> Option<[File; 2]> {
     let first_line = |table: &File| BufReader::new(table).split(b'\n').next()?.ok();
     let pid = sys::peer(host).ok()?.pid?.as_raw_pid();
     let hosts = File::open(format!("/proc/{pid}/mountinfo")).ok()?;
-    (first_line(&hosts) != first_line(&File::open("/proc/self/mountinfo").ok()?)).then_some(hosts)
+    let own = File::open("/proc/self/mountinfo").ok()?;
+    (first_line(&hosts) != first_line(&own)).then_some([hosts, own])
 }
