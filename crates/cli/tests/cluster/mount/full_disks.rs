@@ -1,7 +1,7 @@
 //! A mounted volume on a full disk.
 
 use super::{can_mount_with, shell_on};
-use crate::support::{Dev, Outcome, SmallDisk, eventually, run};
+use crate::support::{Dev, Outcome, SmallDisk, run};
 
 /// `fill_and_remove` gets a shell on the volume, and must leave no file of its own.
 fn writes_again_after(
@@ -25,8 +25,21 @@ fn writes_again_after(
 fn a_small_volume_that_has_filled_its_disk_removes_a_file_and_writes_again() {
     writes_again_after(24, |_, shell| {
         assert_eq!(shell("cat /dev/urandom > large").code, Some(1));
-        // Such a volume may end after a deletion's ack, until a checkpoint of the rest fits.
-        eventually("the file is removed", || (shell("rm -f large").code == Some(0)).then_some(()));
+        shell("rm -f large").ok();
+    });
+}
+
+#[test]
+fn launches_that_only_print_leave_the_room_for_removals() {
+    writes_again_after(24, |small, shell| {
+        shell("head -c 6M /dev/urandom > large && head -c 40000 /dev/zero").ok();
+        small.fill();
+        let reserve = || small.path.join("disk/reserve").metadata().unwrap().len();
+        let before = reserve();
+        (0..10).for_each(|_| _ = shell("ls").ok());
+        assert!(before - reserve() < 100 << 10, "{before} fell to {}", reserve());
+        shell("rm large").ok();
+        small.make_room();
     });
 }
 

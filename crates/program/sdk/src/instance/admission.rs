@@ -13,7 +13,8 @@ use crate::disk::{DiskReply, News};
 use crate::format::entry::KeyChange;
 use crate::format::file::Block;
 use crate::limits::{self, MAX_LIVE, MAX_TRANSACTION};
-use crate::store::{Store, TableSize};
+use crate::segment::TableSize;
+use crate::store::Store;
 use std::io::{self, ErrorKind};
 use tallyguard_layout::Inventory;
 use tallyguard_protocol::record::WINDOW;
@@ -123,10 +124,9 @@ impl Log {
     fn note_write(&mut self, store: &Store) {
         let is_for_room = std::mem::take(&mut self.room.wants_a_record);
         if !self.room.has_written() {
-            let now = self.layers.as_deref().map(LayerFiles::now).unwrap_or_default();
             self.room.first_answer = match &self.layers {
-                _ if is_for_room => FirstAnswer::AwaitsRoom(now),
-                Some(layers) if layers.is_far_behind(store) => FirstAnswer::AwaitsMerges(now),
+                _ if is_for_room => FirstAnswer::AwaitsRoom,
+                Some(layers) if layers.is_far_behind(store) => FirstAnswer::AwaitsMerges,
                 _ => FirstAnswer::Given,
             };
             self.layers.iter_mut().for_each(|layers| layers.note_write());
@@ -138,10 +138,10 @@ impl Log {
         let waits = match (self.room.first_answer, &self.layers) {
             (FirstAnswer::NotWritten | FirstAnswer::Given, _) => return false,
             (_, None) => self.checkpointing,
-            (FirstAnswer::AwaitsRoom(since), Some(layers)) => {
-                layers.is_full() && layers.is_catching_up(since, store)
+            (FirstAnswer::AwaitsRoom, Some(layers)) => {
+                layers.is_full() && layers.is_catching_up(store)
             }
-            (FirstAnswer::AwaitsMerges(since), Some(layers)) => layers.is_catching_up(since, store),
+            (FirstAnswer::AwaitsMerges, Some(layers)) => layers.is_catching_up(store),
         };
         if !waits || course != Course::Serve {
             self.room.first_answer = FirstAnswer::Given;

@@ -1,7 +1,8 @@
 //! Which writes are deletions. Only they may take the last of a disk, or go before a checkpoint.
 
 use crate::format::entry::KeyChange;
-use crate::store::{Store, TableSize};
+use crate::segment::TableSize;
+use crate::store::Store;
 
 /// Enough for the pages that deleting a few rows rewrites.
 const SHORT_BYTES: usize = 128 << 10;

@@ -37,6 +37,8 @@ const PROBE_SHARE: u64 = 4;
 /// A volume whose reserve has no room for its rewrites looks for a quota again once it has grown by this much.
 const PROBED_GROWTH: u64 = 32 << 20;
 
+const MOST_INHERITED: u64 = 2 << 20;
+
 /// A limit that the file system does not report.
 #[derive(Clone, Copy)]
 struct HiddenQuota {
@@ -111,7 +113,11 @@ impl ReserveFile {
     /// only what it holds, whatever is said to be `free`. `small` is the size of a volume that has no segments.
     pub fn room(&self, dir: &Dir, free: impl Fn() -> u64, small: Option<u64>) -> u64 {
         let mut search = lock(&self.changing);
-        let wanted @ 1.. = self.wanted() else { return free().saturating_add(held_in(dir)) };
+        // A small volume says nothing until it has written, and its first write must know of a quota too.
+        let told = *lock(&self.wanted);
+        let wanted @ 1.. = told.unwrap_or_else(|| held_in(dir).min(MOST_INHERITED)) else {
+            return free();
+        };
         let next_at = small.filter(|it| *it >= search.next_at).map(|it| it + PROBED_GROWTH);
         search.next_at = next_at.unwrap_or(search.next_at);
         // A tmpfs would have to find all that memory.
@@ -183,13 +189,15 @@ impl ReserveFile {
         } else {
             wanted
         };
+        // What is written after the probe is part of the room that it found.
+        let before = if probes { sealed_bytes(dir)? } else { u64::MAX };
         let (held, free_beside) = match probes {
             true => probe(&open(dir)?, kept, aim, &free)?,
             false => (kept, free()),
         };
         let is_hidden = held < aim && free_beside > LEAST_HIDDEN_STEPS * step_for(aim);
         let sealed = is_hidden.then(|| sealed_bytes(dir)).transpose()?;
-        *quota = sealed.map(|it| HiddenQuota { bytes: it + held, met: Instant::now() });
+        *quota = sealed.map(|it| HiddenQuota { bytes: it.min(before) + held, met: Instant::now() });
         Ok(if held < aim { held } else { free().saturating_add(kept) })
     }
 

@@ -13,6 +13,8 @@ use tallyguard_enclave::Dir;
 const AMPLE_BYTES: u64 = 1 << 30;
 /// With less room than this, a disk says that it is full.
 const LEAST_REPORTED: u64 = 64 << 10;
+/// Btrfs frees no part of an extent, so the zeros ahead of two logs keep their room when they are cut off.
+const MOST_UNFREED: u64 = 2 << 20;
 const COMMIT_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -85,6 +87,10 @@ impl DirectoryRoom {
             true => allocated_to(dir, |it| !it.is_segment()).unwrap_or(0).saturating_sub(chain),
             false => self.slack.load(Relaxed),
         };
+        if is_small && room < AMPLE_BYTES && is_btrfs() {
+            let unfreed = self.slack.load(Relaxed) + MOST_UNFREED.min((room + chain) / 8);
+            return (room + spare).saturating_sub(unfreed);
+        }
         room.saturating_add(spare)
     }
 }

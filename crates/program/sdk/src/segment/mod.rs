@@ -23,6 +23,7 @@ mod runs;
 mod sample;
 mod sizes;
 mod spans;
+mod table_size;
 mod writer;
 
 pub(crate) use cache::BlockCache;
@@ -35,3 +36,4 @@ pub use reader::{BlockAddress, BlockSource, ReadFailure, SharedValue};
 pub(crate) use recipe::SegmentRecipe;
 pub(crate) use runs::Runs;
 pub use sizes::SegmentSizes;
+pub(crate) use table_size::TableSize;

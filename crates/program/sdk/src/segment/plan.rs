@@ -7,6 +7,8 @@ use std::ops::Range;
 const LEAST_GROWTH_IN_HALVES: u64 = 7;
 /// All are merged into the oldest once the others have this share of its size, which bounds the disk's use.
 const UPPER_SHARE: f64 = 0.4;
+/// Entries that are this many times shorter than the oldest run's may have replaced those.
+const SHORTENED: u64 = 4;
 
 /// How the runs' bytes divide. The upper ones may all be waste, since they can replace as many of the base.
 #[derive(Clone, Copy, Default)]
@@ -59,6 +61,17 @@ fn into_the_oldest(runs: &[RunSize]) -> Option<Range<usize>> {
     let weight = |run: &RunSize| run.deletions.saturating_mul(oldest.bytes_an_entry()) + run.bytes;
     let above = others.iter().map(weight).fold(0, u64::saturating_add);
     (!others.is_empty() && above >= due_above(oldest.bytes)).then_some(chosen)
+}
+
+/// A merge into the oldest run that is due only if short values have replaced its long ones. Their sizes cannot tell
+/// that. So each such merge in a row that has freed little, and was a `miss`, makes the next need far more entries.
+pub(super) fn guess(runs: &[RunSize], misses: u32) -> Option<Range<usize>> {
+    let chosen = idle_bottom(runs);
+    let (oldest, others) = runs[chosen.clone()].split_last()?;
+    let is_short = |run: &&RunSize| SHORTENED * run.bytes_an_entry() < oldest.bytes_an_entry();
+    let entries: u64 = others.iter().filter(is_short).map(|run| run.entries).sum();
+    let hidden = entries.saturating_mul(oldest.bytes_an_entry()) / SHORTENED.saturating_pow(misses);
+    (hidden > due_above(oldest.bytes)).then_some(chosen)
 }
 
 /// The fewest idle runs that end with the last, and are worth merging.

@@ -36,6 +36,8 @@ struct RunList {
     damaged: Vec<FileName>,
     /// Everything is to be merged into one run, whether or not that is due.
     is_compacting: bool,
+    /// See [`plan::guess`].
+    misses: u32,
     last_job: u64,
     /// Only a spill changes it, since a merge changes no key's value.
     contents: ContentsId,
@@ -60,6 +62,7 @@ struct MergeProgress {
     job: JobId,
     /// Of its inputs, when it began.
     bytes: u64,
+    is_a_guess: bool,
     has_step_out: bool,
 }
 
@@ -273,6 +276,23 @@ impl Runs {
         self.replan(|list| list.is_compacting = true);
     }
 
+    /// For a merge that lacks room, and has no step out. Newer runs may have the deletions with which it would fit, so
+    /// all are merged together from where each has got to, as after a restart. Returns whether there were any.
+    pub fn merge_afresh(&mut self) -> bool {
+        let list = self.list();
+        let is_at_rest =
+            list.spill.is_none() && list.merges.iter().all(|merge| !merge.has_step_out);
+        let has_newer = list.runs.first().is_some_and(|run| run.job.is_none());
+        let is_due = is_at_rest && !list.merges.is_empty() && (has_newer || list.merges.len() > 1);
+        if is_due {
+            list.merges.clear();
+            list.runs.retain(|run| !run.parts.is_empty());
+            list.runs.iter_mut().for_each(|run| run.job = None);
+            self.compact();
+        }
+        is_due
+    }
+
     fn replan(&mut self, change: impl FnOnce(&mut RunList)) {
         if let Some(list) = self.0.as_mut().map(Arc::make_mut) {
             change(list);
@@ -302,6 +322,11 @@ impl RunList {
 
     fn end(&mut self, job: JobId) {
         self.spill.take_if(|spill| spill.job == job);
+        if let Some(guess) = self.merges.iter().find(|merge| merge.job == job && merge.is_a_guess) {
+            let left: u64 =
+                self.runs[self.place_of(job)].iter().map(|it| size_of_run(&it.parts).bytes).sum();
+            self.misses = if left > guess.bytes / 4 * 3 { self.misses + 1 } else { 0 };
+        }
         self.merges.retain(|merge| merge.job != job);
         self.runs.iter_mut().for_each(|run| _ = run.job.take_if(|it| *it == job));
         self.runs.retain(|run| run.job.is_some() || !run.parts.is_empty());
@@ -315,13 +340,13 @@ impl RunList {
                 is_busy: run.job.is_some() || run.parts.iter().any(|part| self.is_damaged(part)),
                 ..size_of_run(&run.parts)
             }));
-            let Some(chosen) = self.compaction(&sizes).or_else(|| plan::choose(&sizes)) else {
-                return;
-            };
+            let due = self.compaction(&sizes).or_else(|| plan::choose(&sizes));
+            let is_a_guess = due.is_none();
+            let Some(chosen) = due.or_else(|| plan::guess(&sizes, self.misses)) else { return };
             let job = self.start_run(chosen.end);
             let bytes = sizes[chosen.clone()].iter().map(|size| size.bytes).sum();
             self.runs[chosen].iter_mut().for_each(|run| run.job = Some(job));
-            self.merges.push_back(MergeProgress { job, bytes, has_step_out: false });
+            self.merges.push_back(MergeProgress { job, bytes, is_a_guess, has_step_out: false });
         }
     }
 

@@ -1,6 +1,6 @@
 //! How large the parts of a segment are made. A reader needs none of these.
 
-use crate::store::TableSize;
+use super::table_size::TableSize;
 
 /// A group has at most this many data blocks, and ends once it has this many blocks' worth of bytes. So its index
 /// has just over 4 KiB, which is hashed faster than less.

@@ -8,7 +8,6 @@ mod merge;
 mod page;
 mod page_list;
 mod table;
-mod table_size;
 #[cfg(test)]
 mod tests;
 mod usage;
@@ -16,13 +15,12 @@ mod usage;
 pub(crate) use merge::Unmerged;
 pub(crate) use page::StorePage;
 pub(crate) use table::MemoryTable;
-pub(crate) use table_size::TableSize;
 
 use crate::format::Keys;
 use crate::format::entry::KeyChange;
 use crate::segment::{
     BuiltSegment, JobId, KeyBounds, MergedCursor, ReadFailure, RetiredSegment, Runs, SegmentJob,
-    SegmentReader, SegmentSizes, SortedPage,
+    SegmentReader, SegmentSizes, SortedPage, TableSize,
 };
 use tallyguard_layout::FileName;
 
@@ -61,6 +59,10 @@ impl Store {
     /// What its entries take in a checkpoint.
     pub fn encoded_bytes(&self) -> usize {
         self.table.encoded_bytes
+    }
+
+    pub fn table_size(&self) -> TableSize {
+        self.table.size()
     }
 
     /// The pages that can hold a key from `start` on.
@@ -156,6 +158,10 @@ impl Store {
         self.frozen.len()
     }
 
+    pub fn frozen_sizes(&self) -> impl Iterator<Item = TableSize> {
+        self.frozen.iter().map(MemoryTable::size)
+    }
+
     pub fn frozen_bytes(&self) -> usize {
         self.frozen.iter().map(|table| table.encoded_bytes).sum()
     }
@@ -202,6 +208,11 @@ impl Store {
 
     pub fn forget_damage(&mut self) {
         self.runs.forget_damage();
+    }
+
+    /// See [`Runs::merge_afresh`].
+    pub fn merge_afresh(&mut self) -> bool {
+        self.runs.merge_afresh()
     }
 
     /// Has all the runs merged into one, whether or not that is due.

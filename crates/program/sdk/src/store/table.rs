@@ -6,9 +6,8 @@
 use super::key_filter::KeyFilter;
 use super::page::{PAGE_BYTES, StorePage, lead_of, paginate};
 use super::page_list::PageList;
-use super::table_size::TableSize;
 use crate::format::entry::{self, Entries, KeyChange};
-use crate::segment::{KeyBounds, PageSource, ReadFailure, SegmentReader, SortedPage};
+use crate::segment::{KeyBounds, PageSource, ReadFailure, SegmentReader, SortedPage, TableSize};
 use std::sync::atomic::{AtomicU32, Ordering};
 
 /// A page below this size is joined with a neighbour, if both fit in one.

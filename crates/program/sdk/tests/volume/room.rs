@@ -249,22 +249,44 @@ fn launches_that_each_write_once_keep_a_half_empty_volume_writable() {
     }
 }
 
-#[test]
-fn a_volume_that_has_shrunk_keeps_room_to_merge_its_large_segments() {
+/// Its segments have 1 MiB, where it would now make them of 50 KiB.
+fn shrunk(free: usize) -> SmallSite {
     let mut site = SmallSite::new(0, 100_000 * KIB);
-    site.rig.options.spills.sizes.least_segment = 512 * KIB;
+    let spills = &mut site.rig.options.spills;
+    (spills.first_bytes, spills.sizes.least_segment) = (3072 * KIB, 1024 * KIB);
     site.relaunch();
-    (0..400).for_each(|key| site.put(format!("k{key:03}"), 8 * KIB).unwrap());
+    (0..390).for_each(|key| site.put(format!("k{key:03}"), 8 * KIB).unwrap());
     site.rig.rest();
     site.rig.options.spills = LIMITS;
-    site.rig.capacity = Some(6000 * KIB);
+    site.rig.capacity = Some(site.rig.disks[0].used() + free);
     site.close();
+    site
+}
+
+#[test]
+fn a_volume_that_has_shrunk_keeps_room_to_merge_its_large_segments() {
+    let mut site = shrunk(2400 * KIB);
     site.fill("z", 4 * KIB);
-    (0..400)
-        .step_by(8)
-        .for_each(|key| site.write(vec![(format!("k{key:03}").into(), None)]).unwrap());
-    site.put("after", 100 * KIB).unwrap();
+    for key in (0..390).step_by(16) {
+        site.write(vec![(format!("k{key:03}").into(), None)]).unwrap();
+    }
+    site.put("after", 50 * KIB).unwrap();
     assert_eq!(site.rig.overflows, 0);
+}
+
+#[test]
+fn a_merge_that_lacks_room_takes_in_the_deletions_that_follow() {
+    let mut site = shrunk(700 * KIB);
+    assert!(site.start(vec![(b"new".into(), Some(vec![1; KIB]))]).is_err());
+    site.write(vec![(b"k000".into(), None)]).unwrap();
+    site.rig.run_until(|rig| (rig.overflows > 0).then_some(()));
+    // This is enough for a step, and not for all of a large segment.
+    site.rig.capacity.iter_mut().for_each(|it| *it += 150 * KIB);
+    site.rig.instance(site.owner).check_files();
+    let most = (0..390).filter(|key| key % 4 > 0).map(|key| (format!("k{key:03}").into(), None));
+    site.write(most.collect()).unwrap();
+    assert!((0..100_000).any(|_| !site.rig.step_or_tick()), "it never fits");
+    site.put("after", 50 * KIB).unwrap();
 }
 
 #[test]
@@ -288,4 +310,31 @@ fn merges_pause_while_another_program_takes_what_they_free() {
         }
     }
     assert!(capacity > site.rig.disks[0].used() + 200 * KIB && site.rig.overflows == 0);
+}
+
+#[test]
+fn values_that_are_shortened_give_their_room_back_on_a_roomy_disk() {
+    let mut site = SmallSite::new(0, 1 << 30);
+    (0..1000).for_each(|key| site.put(key, 16 * KIB).unwrap());
+    site.rig.rest();
+    (0..1000).for_each(|key| site.put(key, 4).unwrap());
+    (0..200).for_each(|key| site.put(format!("other{}", key % 10), 8 * KIB).unwrap());
+    site.rig.rest();
+    assert!(site.rig.disks[0].used() < 2000 * KIB, "{}", site.rig.disks[0].used());
+}
+
+#[test]
+fn short_values_between_long_ones_do_not_have_those_rewritten_at_every_spill() {
+    let mut site = SmallSite::new(0, 1 << 30);
+    (0..1000).for_each(|key| site.put(key, 16 * KIB).unwrap());
+    site.rig.rest();
+    let (mut oldest, mut rewrites) = (segments(&site.rig, 0)[0], 0);
+    for _ in 0..200 {
+        let short = (0..1000).map(|key| (format!("{key}+").into(), Some(vec![1; 100])));
+        site.write(short.collect()).unwrap();
+        site.rig.rest();
+        let now = segments(&site.rig, 0)[0];
+        rewrites += usize::from(std::mem::replace(&mut oldest, now) != now);
+    }
+    assert!(rewrites <= 3, "{rewrites}");
 }

@@ -24,18 +24,15 @@ impl LayerFiles {
     /// Whether a spill or a merge is under way or about to begin. One that has found the disk full makes no room.
     pub fn makes_room(&self, store: &Store) -> bool {
         let will_spill = self.is_spilling && !self.spill_rests || self.spill_frees_room(store);
-        let has_work = store.runs().has_merge_work(u64::MAX) || !self.has_compacted;
-        will_spill || has_work && !self.merges_wait() || !self.is_idle()
+        let will_merge =
+            store.runs().has_merge_work(u64::MAX) && !self.is_resting || !self.has_compacted;
+        (will_spill || will_merge) && !self.room.is_losing_room() || !self.is_idle()
     }
 
     /// Only a spill lets the logs go, and lets a merge drop what the table's writes have replaced.
     fn spill_frees_room(&self, store: &Store) -> bool {
         let has_grown = store.table_entries() > 0 || self.inventories > INVENTORIES_A_SPILL;
-        has_grown
-            && self.room.is_full
-            && self.room.spill_fits
-            && !self.spill_rests
-            && !self.room.is_paused()
+        has_grown && self.room.is_full && self.room.spill_fits && !self.spill_rests
     }
 
     /// `logged` is what the logs have taken since the table was last frozen.
@@ -43,7 +40,7 @@ impl LayerFiles {
         logged.max(store.encoded_bytes()) >= self.room.table_bytes
             || store.table_entries() >= self.limits.table_entries
             || self.room.is_worth_spilling(store.table_entries() - store.keys())
-            || !self.is_merging(store) && self.spill_frees_room(store)
+            || !self.is_merging(store) && !self.room.is_paused() && self.spill_frees_room(store)
     }
 
     /// A large volume's inventories can fill a log by themselves. But a spill's own must not call for the next.
@@ -87,11 +84,11 @@ impl LayerFiles {
         store.runs().count() > self.limits.easy_runs
     }
 
-    /// Whether a call that began then should go on waiting for a spill or a merge.
-    pub fn is_catching_up(&self, since: PaceTime, store: &Store) -> bool {
+    /// Whether the launch's first write should go on waiting for a spill or a merge.
+    pub fn is_catching_up(&self, store: &Store) -> bool {
         let is_busy =
             self.is_merging(store) || self.is_spilling && !self.spill_rests || !self.is_idle();
-        is_busy && self.pace.is_patient(since)
+        is_busy && self.pace.is_patient(self.pace.first_write)
     }
 
     pub fn is_full(&self) -> bool {
@@ -113,7 +110,7 @@ impl LayerFiles {
 
     /// An instance that only reads changes no file, so it merges nothing.
     pub fn note_write(&mut self) {
-        self.may_merge = true;
+        (self.may_merge, self.pace.first_write) = (true, self.pace.now());
     }
 
     pub fn note_logged(&mut self, entry_bytes: usize, store: &Store) {

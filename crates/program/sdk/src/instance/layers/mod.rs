@@ -241,6 +241,7 @@ impl LayerFiles {
     fn rest(&mut self, store: &mut Store) {
         self.give_up(Lane::Merge, store, None);
         self.is_resting = true;
+        self.has_compacted &= !(self.room.is_full && store.merge_afresh());
     }
 
     /// The logs have all that a spill would write, so one that lacks room loses nothing by trying again later.

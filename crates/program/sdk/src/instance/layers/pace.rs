@@ -16,7 +16,7 @@ const PATIENCE_SHARE: u32 = 4;
 const FREE_TABLE_SHARE: usize = 4;
 
 /// When a write was queued, in the ticks of a [`WritePace`].
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct PaceTime(u32);
 
 #[derive(Default)]
@@ -30,6 +30,7 @@ pub(super) struct WritePace {
     logged: usize,
     /// What merges have to write before the next record.
     owed_merging: usize,
+    pub first_write: PaceTime,
     closed: Option<PaceTime>,
 }
 

@@ -13,6 +13,7 @@ const MOST_EXCESS_SHARE: u64 = 6;
 const READERS_SHARE: u64 = 32;
 /// A smaller fall of the capacity may be the file system's own.
 const LEAST_LOSS: u64 = 32 << 10;
+const SHORT_PAUSE_TICKS: u32 = 20;
 const LONGEST_PAUSE_TICKS: u32 = 3000;
 
 /// Another program may take each block that a merge frees, and so the whole reserve, step by step.
@@ -101,6 +102,11 @@ impl DiskRoom {
 
     pub fn is_paused(&self) -> bool {
         self.pause.ticks_left > 0
+    }
+
+    /// A shorter pause may come from the file system's own doings.
+    pub fn is_losing_room(&self) -> bool {
+        self.is_paused() && self.pause.last_ticks > SHORT_PAUSE_TICKS
     }
 
     pub fn tick(&mut self) {

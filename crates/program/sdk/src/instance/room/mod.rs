@@ -5,7 +5,6 @@ mod rule;
 
 pub(super) use rule::{RoomRule, SegmentSums, WriteSize};
 
-use super::layers::PaceTime;
 use crate::disk::FileName;
 use crate::{Error, Stall};
 use capacity::DiskCapacity;
@@ -27,8 +26,8 @@ pub(super) enum FirstAnswer {
     /// An instance that only reads changes no file.
     NotWritten,
     /// Until the write that was refused would fit.
-    AwaitsRoom(PaceTime),
-    AwaitsMerges(PaceTime),
+    AwaitsRoom,
+    AwaitsMerges,
     Given,
 }
 
@@ -66,7 +65,7 @@ impl VolumeRoom {
     }
 
     pub fn holds_answers(&self) -> bool {
-        matches!(self.first_answer, FirstAnswer::AwaitsRoom(_) | FirstAnswer::AwaitsMerges(_))
+        matches!(self.first_answer, FirstAnswer::AwaitsRoom | FirstAnswer::AwaitsMerges)
     }
 
     /// Refuses a write that lacks `shortfall` bytes, but only for now if a rewrite `makes_room`.
@@ -93,7 +92,7 @@ impl VolumeRoom {
     pub fn next_reserve(&mut self, rule: &RoomRule, is_destroyed: bool) -> Option<u64> {
         let bytes = match rule.segments {
             _ if is_destroyed => 0,
-            Some(_) => rule.to_hold(),
+            Some(_) => rule.reserve(),
             None if self.told_reserve.is_none()
                 && self.has_written()
                 && rule.table.bytes >= LEAST_HOLDING_BYTES =>

@@ -6,7 +6,7 @@
 use crate::SpillLimits;
 use crate::instance::checkpoint::MAX_SMALL_BYTES;
 use crate::limits::MAX_LIVE;
-use crate::store::TableSize;
+use crate::segment::TableSize;
 
 /// What a volume with no segments keeps for deletions, and for the file system's own needs.
 const MOST_KEPT: u64 = 2 << 20;
@@ -176,7 +176,7 @@ impl RoomRule {
 
     /// What the disk must hold against others, for a volume with segments. Writes that have been taken can owe
     /// more than two tables, as when others' files have just shrunk the table.
-    pub fn to_hold(&self) -> u64 {
+    pub fn reserve(&self) -> u64 {
         let owed = self.owed(self.no_write()).next_multiple_of(self.table_bytes() as u64);
         self.kept().max(owed + self.for_merges())
     }

@@ -1,6 +1,5 @@
 //! What a table holds, as far as the room for its rewrite depends on that.
 
-use super::{MemoryTable, Store};
 use crate::format::entry::KeyChange;
 use std::ops::Add;
 
@@ -37,15 +36,5 @@ impl Add for TableSize {
             entries: self.entries + other.entries,
             longest_key: self.longest_key.max(other.longest_key),
         }
-    }
-}
-
-impl Store {
-    pub fn table_size(&self) -> TableSize {
-        self.table.size()
-    }
-
-    pub fn frozen_sizes(&self) -> impl Iterator<Item = TableSize> {
-        self.frozen.iter().map(MemoryTable::size)
     }
 }
