@@ -1,6 +1,6 @@
 # A leaked key used up every place for a revocation, for good
 
-Status: partly fixed (a new key can revoke, but cells that a thief has filled may refuse moves)
+Status: open for moves between filled cells and for their charters. A new key can revoke.
 
 Found by: the review of release 0.3, by reading
 

@@ -1,6 +1,6 @@
 # The benchmark failed in a handshake, and two boots ended `unavailable`
 
-Status: fixed for the handshake. The two boots and the hang did not recur, and their causes are not known.
+Status: open for the two boots and the hang, which did not recur, and whose causes are not known. The handshake is fixed.
 
 Found by: the twelfth check. Its drivers and logs were not kept.
 
@@ -25,3 +25,5 @@ After the fix, six runs with a recovery amid the first boots were clean, and so 
 
 They were in *Near majority*, seed 000, whose links one Python process carried. We repeated its kinds of fault on release 0.5, with links in the kernel: kills, pauses, cuts and recoveries among five voters, beside a benchmark at 25,000 writes a second.
 In 110 s at a load of 95, 1,104 boots succeeded. Five ended `unavailable`, and the judge found a fault for each. That fits the check's explanation, and does not prove it.
+
+**What to try.** Keep the logs of every check, so that such a boot can be traced. No test shows it, since it has never been repeated.

@@ -15,9 +15,44 @@ All reviews and tests were done by models.
 | N to V | Those of release 0.4, and of the work on 0.5 |
 | W, and K101 onwards | Those that were known of release 0.5 |
 | X, Y | What testers (X) and fixers (Y) found during the work on 0.6 |
-| Z | Those that were known of release 0.6, and what testers found during the work on 0.7 |
+| Z | Those that were known of releases 0.6 and 0.7, and what testers found during the work on 0.7 and 0.8 |
 
 The numbers with a P are [the promises](../checks/promises.md), and [`checks`](../checks) has each check's verdicts on them.
+
+## Found in release 0.7 or since, and still open
+
+| Bug | What happens |
+|---|---|
+| [Z439](Z439-sorts-fail-each-other.md) | Large sorts fail each other, and leave their data in the volume. |
+| [Z440](Z440-temporary-data-is-refused-for-too-long.md) | A refused temporary table never rolls back, and a sort that fits is refused. |
+| [Z441](Z441-late-reads-break-three-rules.md) | Late reads hold up asyncio, are failed by a close, and outlast a timeout. |
+| [Z442](Z442-run-outlasts-its-timeout-on-a-frozen-disk.md) | `run` outlasts its timeout on a frozen disk. |
+| [Z443](Z443-a-burst-of-large-writes-stops-a-hosts-volumes.md) | A burst of large writes stops a host's volumes for good. |
+| [Z444](Z444-a-standby-deposes-a-well-owner.md) | A standby deposes a well owner. |
+| [Z445](Z445-standbys-depose-owners-after-a-recovery.md) | After a recovery, standbys depose owners that should carry on. |
+| [Z446](Z446-a-launch-never-learns-new-addresses.md) | A launch never learns its stores' new addresses. |
+| [Z447](Z447-stores-and-proxies-need-dns.md) | A large mesh's stores, and proxies, stop connecting without DNS. |
+| [Z448](Z448-no-standby-takes-over-after-a-move.md) | No standby takes over after some moves. |
+| [Z449](Z449-a-launch-with-an-earlier-space-cannot-write.md) | A launch with an earlier space takes the volume, and cannot write. |
+| [Z450](Z450-stores-with-thousands-of-volumes-stall.md) | Stores with thousands of volumes hang, and leave some uncopied. |
+| [Z451](Z451-mending-is-slow-or-never-ends.md) | A store never mends over a slow link, and a distant one mends slowly. |
+| [Z452](Z452-one-zone-keeps-a-volume-from-booting.md) | One zone keeps a volume from booting in the others. |
+| [Z453](Z453-no-spare-stands-in-for-a-dead-disk.md) | No spare stands in for a home whose disk is dead. |
+| [Z454](Z454-pins-take-a-volume-past-its-space.md) | Pins take a volume past its space in every store. |
+| [Z455](Z455-stores-keep-room-that-the-register-has-freed.md) | Stores keep room that the register has freed. |
+| [Z456](Z456-stores-report-a-failed-disk-and-a-running-program.md) | Stores report a failed disk or a running program that is none. |
+| [Z457](Z457-upgrading-a-host-stops-mounted-programs.md) | Upgrading a host by the manual stops its mounted programs. |
+| [Z458](Z458-the-units-run-one-program.md) | The shipped units run only one program on a host. |
+| [Z459](Z459-replacing-a-host-moves-a-service-off-its-balancer.md) | Replacing a host moves a service off its load balancer. |
+| [Z460](Z460-planned-work-looks-like-trouble.md) | A planned stop shuts PostgreSQL, and ordinary work raises alerts for attacks. |
+| [Z461](Z461-tests-fail-without-unlisted-tools.md) | Twenty tests fail without tools that no page lists. |
+| [Z464](Z464-programs-misjudge-a-recovery.md) | After a recovery, some programs never exit, and others exit needlessly. |
+| [Z465](Z465-a-vanished-clients-locks-are-held.md) | A vanished client's locks are held for ever. |
+| [Z466](Z466-a-proxy-stays-with-a-replaced-launch.md) | A proxy keeps clients on a replaced launch. |
+| [Z467](Z467-a-crash-stops-the-guides-postgresql.md) | A crash at its start stops the guide's PostgreSQL for good. |
+| [Z468](Z468-a-mount-has-no-bound-on-connections-or-listings.md) | A mount has no bound on its connections or open listings. |
+| [Z469](Z469-a-pack-loses-paths-and-libraries.md) | A pack loses paths through `..`, and calls a packed library missing. |
+| [Z545](Z545-stores-keep-a-retired-volume-whose-cell-is-gone.md) | Stores keep a retired volume for good once its cell is gone. |
 
 ## The work on 0.7
 

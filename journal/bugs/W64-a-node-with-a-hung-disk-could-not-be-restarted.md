@@ -1,6 +1,6 @@
 # A node whose disk hung could not be stopped, or started on another
 
-Status: fixed
+Status: open for a node that is killed with no SIGTERM, and otherwise fixed
 Found by: the tester of the core
 
 **How it showed.** With its file system frozen, `tallyguard node` did not end after SIGTERM. Each launch on a sound disk found its ports in use.
@@ -16,3 +16,5 @@ Found by: the tester of the core
 **Still so.** A node that is killed with no SIGTERM first keeps its ports until its disk answers.
 
 **What its tester tried.** SIGINT, and a restart on the hung disk. It found X150 and X151.
+
+**The fix to try for the rest.** Have the supervisor hold the listening sockets too, and shut them when the node is killed.

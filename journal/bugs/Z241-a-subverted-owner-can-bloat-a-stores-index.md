@@ -1,6 +1,7 @@
 # An owner whose enclave has been broken into can fill its stores' memory
 
-Status: a documented limit, found by reading and not reproduced
+Status: open
+Found by: reading the stores' code
 
 A store keeps each record's digest and inventory in memory until the head has passed it. The SDK seals at most 16,384 records past its last ack, so that is little.
 An owner that ignores the rule can append records and never advance. The index then grows with the log, up to the volume's signed space, in all three of its stores.

@@ -1,6 +1,6 @@
 # An idle owner on a revoked host keeps its standbys out
 
-Status: open, until the drain that must follow a revocation
+Status: open for an owner that hears no store. [Z412](Z412-a-revoked-host-read-volumes-and-its-receipts-counted.md) has since fixed the revoked owner.
 Found by: reading takeovers beside revocations
 
 **How it showed.** An idle `kv` with copies ran on one host, with a standby on another. Eight seconds after `order revoke-machine`, the owner still ran and the standby still waited.
@@ -17,3 +17,7 @@ Stores could refuse a revoked machine's links, which would also keep a thief fro
 They would need a file of their own, which the operator would have to publish to every host, and that is most of a drain. So the rest is a known issue.
 
 **Tests.** `draining_a_revoked_host_deposes_the_idle_owner_that_still_runs_there` and `a_standby_with_a_later_group_takes_over_from_an_owner_that_goes_on_beating`
+
+**What is open.** The check of clients' records found an owner whose links lost the stores' data, while TCP's acks still passed. Its writes failed for
+40 s, and it went on beating, since no beat is answered. The fix to try is to hang up on a store that owes a receipt and ignores a read of nothing for
+3 s. Answering every beat would double the stores' load.

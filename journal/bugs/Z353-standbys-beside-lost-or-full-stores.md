@@ -9,3 +9,6 @@ A boot that is no standby's needs only two zones.
 
 **A needless takeover.** The disks of two of three stores filled under load. Four seconds later a standby claimed the volume, and fenced its owner. It happened once in three such trials.
 A store whose write fails ends the volume's links, which probably makes it miss the beats. The store also gave "has failed or has lost files" as its reason, which now names a full disk too.
+
+**The fix to try.** The rule of [Z444](Z444-a-standby-deposes-a-well-owner.md). A lower vote alone deposes well owners, as its model showed. One lost
+zone and one stopped spare are enough for the first case.

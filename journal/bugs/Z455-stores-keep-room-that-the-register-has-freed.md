@@ -1,0 +1,15 @@
+# Stores keep room that the register has freed
+
+Status: open
+Found by: a tester of the stores
+
+**How it shows.** A volume was signed in the place of one that had just been retired, and could not boot for a minute. By the code that lasts up to
+ten. After two drains within a minute, the first drained host kept its copy.
+
+**Cause.** A store learns of a retirement only at its next reading of the head. The drained store's group shares only one zone with the latest homes,
+so it never trusts them.
+
+**The fix to try.** Before refusing for room, read the heads of idle volumes, at a bounded rate. Trusting any group that a head names is unsafe, since
+a leaked key and one zone could then erase honest copies.
+
+**Tests.** None yet.

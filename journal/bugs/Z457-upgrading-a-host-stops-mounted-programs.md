@@ -1,0 +1,12 @@
+# Upgrading a host by the manual stops its mounted programs
+
+Status: open
+Found by: a new user who put the manual into production
+
+**How it shows.** After "Upgrade the stores", each mounted program's standby exited 5. After the third home, PostgreSQL was gone, and no alert fired.
+
+**Cause.** A mounted program's manifest pins the `tallyguard` binary, and no runbook that replaces that says so.
+
+**The fix to try.** Write one runbook for upgrading a host, which copies each manifest with its binary, and rehearse it with a mounted program.
+
+**Tests.** None yet.

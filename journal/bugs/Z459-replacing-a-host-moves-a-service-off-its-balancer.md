@@ -1,0 +1,12 @@
+# Replacing a host moves a service off its load balancer
+
+Status: open
+Found by: a new user who put the manual into production
+
+**How it shows.** The first launch with the new manifest took over on the new home, which the balancer did not list. This was seen once.
+
+**Cause.** The runbook says nothing of balancers.
+
+**The fix to try.** Say to list the whole group in balancers and proxies, and to add a new host first.
+
+**Tests.** None yet.
