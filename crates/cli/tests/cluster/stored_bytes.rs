@@ -12,9 +12,11 @@ use tallyguard_sdk::{Directory, DiskOp, DiskReply, FileName, SegmentDepth, Segme
 /// Damages `file` in the image of the disk that is mounted `at`, which its cache does not see.
 fn damage_beneath_the_cache(at: &Path, file: &Path) {
     let (image, cached) = (at.with_extension("image"), fs::read(file).unwrap());
-    let place = fs::read(&image).unwrap().chunks(512).position(|it| it[..128] == cached[..128]);
-    let image = File::options().write(true).open(image).unwrap();
-    image.write_all_at(&[0; 16], place.unwrap() as u64 * 512 + 110).unwrap();
+    let (stored, image) = (fs::read(&image).unwrap(), File::options().write(true).open(image));
+    // The file system's journal may have a copy too.
+    let places = (0..).zip(stored.chunks(512)).filter(|(_, it)| it[..128] == cached[..128]);
+    let damage = |(at, _): (u64, _)| image.as_ref().unwrap().write_all_at(&[0; 16], at * 512 + 110);
+    assert_ne!(places.map(damage).map(Result::unwrap).count(), 0);
     assert!(fs::read(file).unwrap() == cached);
 }
 
@@ -54,6 +56,23 @@ fn a_boot_a_write_after_a_touch_and_a_close_each_leave_a_disk_that_boots_after_a
 }
 
 #[test]
+fn a_close_reads_the_disk_even_where_a_direct_read_would_be_served_from_the_cache() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let at = mesh.scratch("disk");
+    let Some(disk) = SmallDisk::with_journalled_data(&at) else { return };
+    let mut kv = mesh.kv("v", &disk.path.join("v")).booted();
+    kv.put("first", &"x".repeat(500_000));
+    // A freeze empties the journal into the files, and must follow the proof of the last ack.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    drop(disk.hang());
+    damage_beneath_the_cache(&at, &only_log(&disk.path.join("v")));
+    assert_eq!(kv.finish(), Some(0));
+    let rebooted = SmallDisk::after_a_power_cut(&at, &mesh.scratch("after"));
+    let found = mesh.kv("v", &rebooted.path.join("v")).booted().get("first");
+    assert_eq!(found.map(|it| it.len()), Some(500_000));
+}
+
+#[test]
 fn verify_judges_a_log_as_the_disk_has_it() {
     let mesh = Dev::start(&["--nodes=3"]);
     let at = mesh.scratch("disk");
@@ -68,7 +87,7 @@ fn verify_judges_a_log_as_the_disk_has_it() {
 }
 
 #[test]
-fn a_segment_is_hashed_as_the_disk_has_it() {
+fn a_segment_is_hashed_as_the_disk_has_it_and_repaired_from_the_cache() {
     let scratch = tempfile::tempdir().unwrap();
     let at = scratch.path().join("disk");
     let Some(disk) = SmallDisk::with_a_cache(&at) else { return };
@@ -77,13 +96,20 @@ fn a_segment_is_hashed_as_the_disk_has_it() {
     fs::write(disk.path.join(name), &bytes).unwrap();
     let listed =
         Listed { file, length: bytes.len() as u64, hash: Hash::of_image(bytes.as_bytes()) };
-    let check = |depth| {
+    let check = |dir: &Path, depth| {
         let op = DiskOp::CheckSegments { segments: vec![listed], depth };
-        Directory::new(Dir::at(&disk.path).unwrap()).perform(op).unwrap()
+        Directory::new(Dir::at(dir).unwrap()).perform(op).unwrap()
     };
-    assert_eq!(check(SegmentDepth::Hash), DiskReply::Done);
-    damage_beneath_the_cache(&at, &disk.path.join(name));
-    for depth in [SegmentDepth::Hash, SegmentDepth::Rehash] {
-        assert_eq!(check(depth), DiskReply::Unsound(vec![(file, SegmentFault::Damaged)]));
+    assert_eq!(check(&disk.path, SegmentDepth::Hash), DiskReply::Done);
+    for (case, depth) in [SegmentDepth::Hash, SegmentDepth::Rehash].into_iter().enumerate() {
+        let after_a_power_cut = |step: &str| {
+            let place = scratch.path().join(format!("{case}-{step}"));
+            check(&SmallDisk::after_a_power_cut(&at, &place).path, depth)
+        };
+        damage_beneath_the_cache(&at, &disk.path.join(name));
+        let unsound = DiskReply::Unsound(vec![(file, SegmentFault::Damaged)]);
+        assert_eq!(after_a_power_cut("damaged"), unsound);
+        assert_eq!(check(&disk.path, depth), DiskReply::Done);
+        assert_eq!(after_a_power_cut("repaired"), DiskReply::Done);
     }
 }

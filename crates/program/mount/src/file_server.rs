@@ -152,7 +152,11 @@ impl FileServer {
             why = spawn_blocking(move || watched.ended()) => Err(why.expect("a panic exits")),
         };
         let _ = greeted.recv_timeout(PARTING_PATIENCE);
-        outcome?;
+        if let Err(why) = outcome {
+            // Memory may have the last sound copy. A closed volume releases no further reply.
+            let _ = volume.close().await;
+            return Err(why);
+        }
         if !is_end_expected {
             let _ = tell_host(io::stderr(), UNASKED_END).recv_timeout(PARTING_PATIENCE);
         }

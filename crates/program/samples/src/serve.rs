@@ -160,8 +160,9 @@ fn serve<R: DeserializeOwned>(
         None => Ok(close(reader.join().expect("the reader does not panic")?)),
         // The instance may be healing, and then has the last sound copy.
         Some(Code::Io) => {
+            let flushed = output.flush();
             _ = handle.close().wait();
-            Ok(ended)
+            flushed.map(|()| ended)
         }
         ended => Ok(ended),
     }

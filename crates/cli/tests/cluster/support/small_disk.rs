@@ -48,6 +48,13 @@ impl SmallDisk {
         Self::hold(at, "-m", script, "of a power cut: it needs root and mkfs.ext4")
     }
 
+    /// An ext4 that serves even direct reads from the cache.
+    pub fn with_journalled_data(at: &Path) -> Option<Self> {
+        let script = r#"truncate -s 32M "$0.image" && mkfs.ext4 -q "$0.image" &&
+            mount -o loop,data=journal "$0.image" "$0""#;
+        Self::hold(at, "-m", script, "of journalled data: it needs root and mkfs.ext4")
+    }
+
     /// A file system of this kind, in which a file of ballast leaves about so much room.
     pub fn formatted(at: &Path, kind: &str, mebibytes: u32) -> Option<Self> {
         let options = if kind.starts_with("ext") { "-m 0 -b 4096" } else { "" };

@@ -2,7 +2,7 @@
 
 use super::Directory;
 use crate::signals::with_signals_blocked;
-use crate::{Completion, Disk, DiskOp, FileName, Lane, News};
+use crate::{Completion, Disk, DiskOp, FileName, Inbox, Lane, News};
 use std::io;
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, OnceLock};
@@ -60,6 +60,10 @@ impl DirDisk {
 }
 
 impl Disk for DirDisk {
+    fn attach(&self, volume: Inbox) {
+        self.files.report_progress(move || volume.note_boots_progress());
+    }
+
     fn submit(&self, op: DiskOp, done: Completion) {
         let threads = match done.lane {
             Lane::Main => &self.main,

@@ -53,6 +53,8 @@ pub struct Directory {
     /// From the claim until the instance ends.
     is_owner: AtomicBool,
     room: DirectoryRoom,
+    /// Hears of each piece that a boot reads back from the disk.
+    progress: OnceLock<Box<dyn Fn() + Send + Sync>>,
     /// Most volumes never need it.
     segments: OnceLock<Box<SegmentFiles>>,
 }
@@ -76,6 +78,7 @@ impl Directory {
             room: DirectoryRoom::default(),
             keeps_pages: AtomicBool::new(false),
             only_verifies: false,
+            progress: OnceLock::new(),
             is_owner: AtomicBool::new(false),
             segments,
         }
@@ -86,8 +89,17 @@ impl Directory {
         Self { only_verifies: true, ..Self::new(dir) }
     }
 
+    /// Has `progress` called while a [`DiskOp::Sync`] gets further, since that can outlast a boot's timeout.
+    pub fn report_progress(&self, progress: impl Fn() + Send + Sync + 'static) {
+        _ = self.progress.set(Box::new(progress));
+    }
+
     fn pages(&self) -> CachedPages {
-        if self.keeps_pages.load(Ordering::Relaxed) { CachedPages::Keep } else { CachedPages::Drop }
+        match (self.keeps_pages.load(Ordering::Relaxed), self.only_verifies) {
+            (true, _) => CachedPages::Keep,
+            (false, true) => CachedPages::DropUnrepaired,
+            (false, false) => CachedPages::Drop,
+        }
     }
 
     /// Carries out `op`, and returns once it is done.
@@ -268,11 +280,12 @@ impl Directory {
             }
         });
         let checked = match appended {
-            // After a failed sync, the disk is not trusted with a healing.
+            // A disk that fails a sync may have damaged an older file too. The check may fail as the sync has.
             Err(it)
                 if !is_shortage(&it) && ![ErrorKind::NotFound, CHANGED].contains(&it.kind()) =>
             {
-                Err(it)
+                let found = self.needed().check(&self.dir).err();
+                Err(found.filter(|damage| damage.kind() == ErrorKind::NotFound).unwrap_or(it))
             }
             appended => self.needed().check(&self.dir).and(appended),
         };
@@ -535,12 +548,13 @@ impl Directory {
         *self.needed() = NeededFiles::inherit(&self.dir, boot)?;
         self.room.note_boot(self.needed().bytes());
         *self.held() = None;
-        let (files, reply) = match found.clone().sync() {
-            Ok(synced) if synced.is_settled() => (synced, DiskReply::Done),
-            Ok(synced) => (synced, DiskReply::Doubted),
-            Err(error) if error.kind() == CHANGED => (found.unproven(), DiskReply::Changed),
-            Err(error) => return Err(error),
-        };
+        let (files, reply) =
+            match found.clone().sync(&|| self.progress.get().iter().for_each(|it| it())) {
+                Ok(synced) if synced.is_settled() => (synced, DiskReply::Done),
+                Ok(synced) => (synced, DiskReply::Doubted),
+                Err(error) if error.kind() == CHANGED => (found.unproven(), DiskReply::Changed),
+                Err(error) => return Err(error),
+            };
         *self.inherited() = Some(files);
         Ok(reply)
     }

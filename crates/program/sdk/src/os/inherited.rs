@@ -85,7 +85,7 @@ impl InheritedFiles {
         tag: &str,
         names: impl Iterator<Item = String>,
     ) -> io::Result<Self> {
-        Self::find(dir, tag, names.map(|name| (name, None)))?.sync()?.fingerprinted()
+        Self::find(dir, tag, names.map(|name| (name, None)))?.sync(&|| ())?.fingerprinted()
     }
 
     /// Call it once the program has read them, since they may be a copy that was still growing.
@@ -112,8 +112,8 @@ impl InheritedFiles {
 
     /// Syncs those of the files that exist, and the directory. Call it just before the claim: others
     /// may write to the files, so an earlier sync says nothing of them now.
-    pub fn sync(self) -> io::Result<Self> {
-        self.sync_with(|name, read, file| self.is_stored(name, read, file))
+    pub fn sync(self, progress: &dyn Fn()) -> io::Result<Self> {
+        self.sync_with(|name, read, file| self.is_stored((name, file), read, progress))
     }
 
     /// `is_stored` syncs one file, and returns false if the disk lacks what the cache has.
@@ -147,7 +147,12 @@ impl InheritedFiles {
     }
 
     /// Files that are in doubt are left for [`Self::settle`] to write afresh or to read back.
-    fn is_stored(&self, name: &str, read: Option<Fingerprint>, file: &File) -> io::Result<bool> {
+    fn is_stored(
+        &self,
+        (name, file): (&str, &File),
+        read: Option<Fingerprint>,
+        progress: &dyn Fn(),
+    ) -> io::Result<bool> {
         let check_the_cache =
             |read: Fingerprint| check_same(read, Fingerprint::of_start(file, read.length())?);
         let content = match read {
@@ -158,7 +163,9 @@ impl InheritedFiles {
             read => read,
         };
         let is_stored = match content {
-            Some(it) => StoredFile::sync(&self.dir, name, file, CachedPages::Drop)?.starts_with(it),
+            Some(it) => StoredFile::sync(&self.dir, name, file, CachedPages::Drop)?
+                .reporting(progress)
+                .starts_with(it),
             None => file.sync_data().map(|()| true)?,
         };
         read.filter(|_| !is_stored || content.is_none()).map_or(Ok(()), check_the_cache)?;
@@ -308,7 +315,7 @@ fn data_of(file: &File) -> io::Result<Fingerprint> {
 }
 
 /// It changes no byte, so a launch that has been fenced can do no harm with it.
-fn write_in_place(file: &File, read: Fingerprint) -> io::Result<()> {
+pub(super) fn write_in_place(file: &File, read: Fingerprint) -> io::Result<()> {
     const PIECE: u64 = 1 << 20;
     for extent in extents(file, 0)? {
         let end = extent.end.min(read.length());

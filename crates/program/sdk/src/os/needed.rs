@@ -177,7 +177,7 @@ impl Rereading {
 
     /// The next boot will read the disk, and not the cache.
     pub fn check_on_disk(self, dir: &Dir) -> io::Result<()> {
-        let stored = StoredFile::sync(dir, &self.0.to_string(), &self.1, CachedPages::Keep)?;
+        let stored = StoredFile::sync(dir, &self.0.to_string(), &self.1, CachedPages::Drop)?;
         intact_if(stored.starts_with(self.2), self.0)
     }
 }

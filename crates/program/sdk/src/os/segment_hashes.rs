@@ -1,12 +1,12 @@
 //! Checks segments against an inventory, on several threads, and remembers which it has hashed.
 
-use super::inherited::about;
+use super::inherited::{about, write_in_place};
 use super::lost;
 use super::stored::{CachedPages, StoredFile};
 use crate::disk::{SegmentDepth, SegmentFault, is_shortage};
 use crate::signals::with_signals_blocked;
-use crate::{DiskReply, DiskResult, FileName};
-use rustix::fs::{AtFlags, StatxFlags, statx};
+use crate::{DiskReply, DiskResult, FileName, Fingerprint};
+use rustix::fs::{Advice, AtFlags, StatxFlags, fadvise, statx};
 use std::collections::HashMap;
 use std::fs::File;
 use std::io;
@@ -163,17 +163,28 @@ impl SegmentHashes {
         depth: SegmentDepth,
         pages: CachedPages,
     ) -> SegmentVerdict {
-        let stamp = SegmentStamp::of(file)?;
+        let mut stamp = SegmentStamp::of(file)?;
         if stamp.length < listed.length {
             return Ok(Some(SegmentFault::CutShort));
         }
-        let matches = match depth {
-            SegmentDepth::Length => file.sync_data().map(|()| None)?,
-            _ => Some(is_listed(
-                StoredFile::sync(dir, &listed.file.to_string(), file, pages)?.hash(listed.length),
-                listed,
-            )?),
+        let name = listed.file.to_string();
+        let is_stored =
+            || is_listed(StoredFile::sync(dir, &name, file, pages)?.hash(listed.length), listed);
+        let mut matches = match depth {
+            SegmentDepth::Length => pages.sync(file).map(|()| None)?,
+            _ => Some(is_stored()?),
         };
+        // After a failed sync the cache may have the only sound copy, and shows it to every tool.
+        if matches == Some(false) && matches!(pages, CachedPages::Drop) && has_hash(file, listed)? {
+            let cached = Fingerprint::of_start(file, listed.length)?;
+            match dir.open_to_rewrite(&name) {
+                Ok(again) => write_in_place(&again, cached)?,
+                // A second copy will then see that it differs.
+                Err(_) => fadvise(file, 0, None, Advice::DontNeed)?,
+            }
+            stamp = SegmentStamp::of(file)?;
+            matches = Some(is_stored()?);
+        }
         self.seen().insert(listed.file, SeenSegment { stamp, matches });
         Ok((matches == Some(false)).then_some(SegmentFault::Damaged))
     }

@@ -22,8 +22,23 @@ const MOST_READ_BYTES: u64 = 1 << 20;
 #[derive(Clone, Copy)]
 pub(super) enum CachedPages {
     Drop,
+    /// The same, for a launch that writes nothing, and so repairs nothing.
+    DropUnrepaired,
     /// A live owner reads them, or they may yet be needed to repair the file.
     Keep,
+}
+
+impl CachedPages {
+    /// A launch that only looks can still judge a disk that takes no writes, as after an error or in an image.
+    pub fn sync(self, file: &File) -> io::Result<()> {
+        let takes_no_writes = |error: &io::Error| {
+            matches!(error.kind(), ErrorKind::ReadOnlyFilesystem | ErrorKind::InvalidInput)
+        };
+        match file.sync_data() {
+            Err(error) if takes_no_writes(&error) && !matches!(self, Self::Drop) => Ok(()),
+            synced => synced,
+        }
+    }
 }
 
 /// A synced file, whose reads go to the disk.
@@ -34,19 +49,20 @@ pub(super) struct StoredFile<'a> {
     buffer: Vec<u8>,
     /// The part of the file that the buffer has.
     window: Range<u64>,
+    progress: &'a dyn Fn(),
 }
 
 impl<'a> StoredFile<'a> {
     /// `file` was opened as `name`.
     pub fn sync(dir: &Dir, name: &str, file: &'a File, pages: CachedPages) -> io::Result<Self> {
-        file.sync_data()?;
+        pages.sync(file)?;
         // The flag would reach every other user of `file`.
         let id = FileId::of(file)?;
         let direct = dir.open(name).ok().filter(|again| {
             FileId::of(again).is_ok_and(|it| it == id) && fcntl_setfl(again, OFlags::DIRECT).is_ok()
         });
         // This alone would miss the pages that some process has mapped.
-        if matches!(pages, CachedPages::Drop) && !direct.as_ref().is_some_and(bypasses_the_cache) {
+        if !matches!(pages, CachedPages::Keep) && !direct.as_ref().is_some_and(bypasses_the_cache) {
             fadvise(file, 0, None, Advice::DontNeed)?;
         }
         Ok(Self { direct, ..Self::own(file) })
@@ -55,7 +71,12 @@ impl<'a> StoredFile<'a> {
     /// For a file whose every write and sync was this instance's. It would have heard of a failure, so the cache
     /// has what the disk has.
     pub fn own(file: &'a File) -> Self {
-        Self { file, direct: None, buffer: Vec::new(), window: 0..0 }
+        Self { file, direct: None, buffer: Vec::new(), window: 0..0, progress: &|| () }
+    }
+
+    /// `progress` is called after each read.
+    pub fn reporting(self, progress: &'a dyn Fn()) -> Self {
+        Self { progress, ..self }
     }
 
     /// Bytes that cannot be read count as others.
@@ -104,6 +125,7 @@ impl<'a> StoredFile<'a> {
                 }
             };
             self.window = start..start + count as u64;
+            (self.progress)();
         }
         let at = self.buffer.as_ptr().align_offset(ALIGNMENT);
         let place = |offset: u64| at + (offset.min(self.window.end) - self.window.start) as usize;
@@ -122,6 +144,15 @@ fn bypasses_the_cache(file: &File) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_launch_that_will_write_needs_a_file_that_can_be_synced() {
+        let (dir, name) = (Dir::at("/proc/self").unwrap(), "status");
+        let file = File::open("/proc/self/status").unwrap();
+        let read = |pages| StoredFile::sync(&dir, name, &file, pages)?.read(0, 5);
+        assert_eq!(read(CachedPages::DropUnrepaired).unwrap(), b"Name:");
+        assert_eq!(read(CachedPages::Drop).unwrap_err().kind(), ErrorKind::InvalidInput);
+    }
 
     #[test]
     fn it_reads_a_file_of_any_length_with_holes_and_no_further_than_it_is_asked() {

@@ -467,6 +467,33 @@ fn each_sync_of_a_boot_rereads_all_of_a_file_whoever_has_it_locked() {
 }
 
 #[test]
+fn a_boots_sync_reports_each_piece_that_it_has_read_back() {
+    let (dir, bytes) = (tempfile::tempdir().unwrap(), vec![1; 5 << 20]);
+    fs::write(dir.path().join(log(10).to_string()), &bytes).unwrap();
+    let (boot, (report, reports)) =
+        (Directory::new(Dir::at(dir.path()).unwrap()), std::sync::mpsc::channel());
+    boot.report_progress(move || report.send(()).unwrap());
+    let verified = vec![(log(10), Fingerprint::of(&bytes[..]).unwrap())];
+    boot.perform(DiskOp::Sync(BootFiles { verified, unfinished: Vec::new() })).unwrap();
+    assert!(reports.try_iter().count() >= 5);
+}
+
+#[test]
+fn an_append_that_fails_still_looks_for_damage_to_the_older_files() {
+    for is_damaged in [false, true] {
+        let dir = tempfile::tempdir().unwrap();
+        let owner = Directory::new(Dir::at(dir.path()).unwrap());
+        owner.perform(append(log(10), 0)).unwrap();
+        fs::create_dir(dir.path().join(log(20).to_string())).unwrap();
+        if is_damaged {
+            fs::remove_file(dir.path().join(log(10).to_string())).unwrap();
+        }
+        let reply = owner.perform(append(log(20), 0)).ok();
+        assert_eq!(reply, is_damaged.then_some(DiskReply::Damaged));
+    }
+}
+
+#[test]
 fn only_a_running_writers_own_directory_is_listed_as_such() {
     let [own, links] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let list = |dir: &Path| {
