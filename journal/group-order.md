@@ -15,5 +15,5 @@ A floor counts only up to the manifest's own key, or a thief could sign the high
 
 The rule is no total order. So a store sorts its manifests by whether they can follow the head, then by whether another has retired their key, and then by their number.
 
-**What is left.** An old directory may retire the head's key and then sign an earlier group. To the enclave that is exactly the taking back from a thief, so the tool that signs asks the stores, and wants `--any-group` for that.
+**What is left.** An old directory may retire the head's key and then sign an earlier group. To the enclave that is exactly the taking back from a thief, so the tool that signs asks the stores at every signing once any key is retired, and wants `--any-group` for that.
 The model of drains therefore retires a key only once the head names the next.

@@ -21,6 +21,7 @@ volumes that every store has forgotten. `StoreSurvey` asks each store of a *line
 | An unclaimed record | Left out, unless a store is frozen for it | Always leaving it out hides a record that a recovery has put back. |
 | A volume of a lost cell | Left out, and its room stays taken | No cell will tell the stores, so freeing the room would overfill them. |
 | A cell that does not answer | The command exits 3 | A row for each volume would wait one timeout for each. |
+| No store of a replaced group answers | The command exits 3, while the config lists any of them | An empty list would let the next zone be drained under a volume that only those stores know. A group's first plan drops no host yet, so it goes ahead. |
 | A renamed zone | A group's zone follows its members' entries | Refusing the plan would leave no way to rename. |
 | A newer key (Z404) | It signs once two zones name a group that this plan has | Waiting for the head's key to rise never ends for a program that only reads. |
 | That, if the head's key is retired | Refuse too, and offer `--any-group` | Only the operator can tell a thief's group from a drain that this directory has missed. |

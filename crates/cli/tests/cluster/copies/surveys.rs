@@ -121,6 +121,36 @@ fn a_newer_key_signs_nothing_in_a_directory_that_has_missed_a_drain() {
 }
 
 #[test]
+fn nor_does_a_key_that_has_signed_there_before_once_any_key_is_retired() {
+    let mesh = with_hosts(6);
+    sign_as(&mesh, "first", "--space 1GiB");
+    in_dir(&mesh, "mesh", "signer new newer.key --serial 9").ok();
+    mesh.local.keys().sign_file(&mesh.scratch("newer.key.delegation")).unwrap();
+    mesh.copy_to("other");
+    let flags = "--volume ledger --signing-key newer.key";
+    sign_in(&mesh, "other", flags).ok();
+    drain(&mesh, "host-0");
+    sign_as(&mesh, "second", "");
+    Program::start(&mut launch(&mesh, "second", &homes(&mesh)[1])).booted().put("key", "value");
+    await_copies(&mesh, "ledger", 3);
+    in_dir(&mesh, "other", "order signer-floor 1 --yes --signing-key newer.key").ok();
+    sign_in(&mesh, "other", flags).fails(2, "has not planned");
+}
+
+#[test]
+fn a_drain_is_not_called_finished_while_no_store_of_the_old_group_answers() {
+    let mesh = with_hosts(6);
+    drain(&mesh, "host-0");
+    assert_eq!(outdated(&mesh), json!([]));
+    mesh.local.hosts().iter().for_each(|host| host.kill());
+    in_dir(&mesh, "mesh", "stores outdated").fails(3, "no store of group 1 answers");
+    edit_config(&mesh, |it| {
+        it.replace("machine = \"host-1\"", "machine = \"host-1\"\ndraining = true")
+    });
+    in_dir(&mesh, "mesh", "stores plan").fails(3, "no store of group 1 answers");
+}
+
+#[test]
 fn neither_an_unlaunched_volume_nor_one_of_a_lost_cell_holds_up_the_others() {
     let mesh = Local::start(|options| {
         (options.cells, options.hosts) = (vec![CellPlan::new(3, 0); 2], 6);

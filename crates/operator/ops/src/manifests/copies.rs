@@ -15,7 +15,7 @@ use anyhow::Result;
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::group::{Copies, StoreFloors};
-use tallyguard_protocol::ids::Hash;
+use tallyguard_protocol::ids::{Hash, Lineage};
 use tallyguard_protocol::manifest::{Manifest, Role, STORE_PROGRAM, SignedManifest};
 
 pub const STORE_ARGS: [&str; 2] = ["enclave", "store"];
@@ -61,7 +61,7 @@ pub(super) fn check(
     let mut chooser = GroupChooser::new(mesh, hints.copies)?;
     let (mut groups, mut cells_of_new_copies) = (BTreeSet::new(), BTreeSet::new());
     let (serial, mut going_back) = (signer.delegation.unverified().serial, Vec::new());
-    let mut with_newer_key = Vec::new();
+    let (mut outranking, mut floors) = (Vec::new(), CellFloors::new(mesh));
     for volume in volumes {
         let entry = register.get(volume)?;
         let before = entry.as_ref().and_then(|entry| entry.copies);
@@ -75,8 +75,12 @@ pub(super) fn check(
             going_back.extend(registered.filter(|_| hints.copies == CopiesWanted::One));
             continue;
         };
-        let is_newer = known.is_some_and(|it| it.0.signer_serial < serial);
-        with_newer_key.extend(registered.filter(|_| is_newer && !hints.replaces_any_group));
+        // The register cannot say which key the head names, so any retired key may be that one.
+        if let Some((entry, _)) = known.filter(|_| !hints.replaces_any_group)
+            && (entry.signer_serial < serial || floors.of(entry.home)?.signer_serial > 0)
+        {
+            outranking.extend(registered);
+        }
         // No group follows one that a newer key has signed.
         if let Some((entry, _)) =
             known.filter(|it| copies.group != it.1.first_group && serial < it.0.signer_serial)
@@ -97,7 +101,7 @@ pub(super) fn check(
     let plan = StorePlan::read(&mesh.path)?;
     let survey = StoreSurvey { mesh, plan: &plan, timeout: hints.timeout };
     check_await_their_copies(survey, going_back)?;
-    check_have_no_later_group(survey, with_newer_key)?;
+    check_have_no_later_group(survey, outranking)?;
     for group in groups {
         let store_floors = StoreFloors { security_version: u32::MAX, signer_serial: u32::MAX };
         let longest = Copies { group: plan.group(group)?.clone(), space: u64::MAX, store_floors };
@@ -130,8 +134,8 @@ fn check_await_their_copies(survey: StoreSurvey, volumes: Vec<RegisteredCopies>)
 }
 
 /// A program of release 0.7 lets a newer key take its volume to any group, even back to hosts that were drained.
-/// So does a later one, if the old key is retired. A new key therefore signs only once the heads show that this
-/// directory's plan is not behind.
+/// So does a later one, if the head's key is retired. A new key, or any key once one is retired, therefore signs
+/// only if the heads show that this directory's plan is not behind.
 fn check_have_no_later_group(survey: StoreSurvey, volumes: Vec<RegisteredCopies>) -> Result<()> {
     for count in survey.volumes(volumes)? {
         let name = &count.volume.name;
@@ -143,8 +147,8 @@ fn check_have_no_later_group(survey: StoreSurvey, volumes: Vec<RegisteredCopies>
             }
             (NamedGroup::Unknown, _) if count.has_data() && !count.is_without_holder() => {
                 return Err(unavailable!(
-                    "a new key signs volume {name:?} only once stores in two zones say which group \
-                     it has; see `tallyguard volume copies`. If they cannot, merge in every mesh \
+                    "since the signing key has changed, volume {name:?} is signed only once stores in two zones \
+                     say which group it has; see `tallyguard volume copies`. If they cannot, merge in every mesh \
                      directory that plans stores, and give --any-group"
                 ));
             }
@@ -154,21 +158,37 @@ fn check_have_no_later_group(survey: StoreSurvey, volumes: Vec<RegisteredCopies>
     Ok(())
 }
 
+/// Reads each cell's floors for stores once.
+struct CellFloors<'a> {
+    mesh: &'a MeshDir,
+    known: BTreeMap<Lineage, StoreFloors>,
+}
+
+impl<'a> CellFloors<'a> {
+    fn new(mesh: &'a MeshDir) -> Self {
+        Self { mesh, known: BTreeMap::new() }
+    }
+
+    fn of(&mut self, home: Home) -> Result<StoreFloors> {
+        Ok(match self.known.entry(home.kept_by) {
+            btree_map::Entry::Occupied(known) => *known.get(),
+            btree_map::Entry::Vacant(place) => {
+                *place.insert(store_floors(&self.mesh.cell_on(home.kept_by.route())?)?)
+            }
+        })
+    }
+}
+
 /// What each volume's manifest is to say, given its entry in the register.
 pub(super) fn to_sign(
     mesh: &MeshDir,
     homes: &[Home],
     copies: &[Option<SignedCopies>],
 ) -> Result<Vec<Option<Copies>>> {
-    let (plan, mut floors) = (StorePlan::read(&mesh.path)?, BTreeMap::new());
+    let (plan, mut floors) = (StorePlan::read(&mesh.path)?, CellFloors::new(mesh));
     let in_full = |(home, copies): (&Home, &Option<SignedCopies>)| {
         let Some(SignedCopies { group, space, .. }) = *copies else { return Ok(None) };
-        let store_floors = match floors.entry(home.kept_by) {
-            btree_map::Entry::Occupied(known) => *known.get(),
-            btree_map::Entry::Vacant(place) => {
-                *place.insert(store_floors(&mesh.cell_on(home.kept_by.route())?)?)
-            }
-        };
+        let store_floors = floors.of(*home)?;
         Ok(Some(Copies { group: plan.group(group)?.clone(), space, store_floors }))
     };
     homes.iter().zip(copies).map(in_full).collect()

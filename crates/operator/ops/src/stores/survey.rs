@@ -10,7 +10,7 @@ use crate::records::exported::check_is_whole;
 use crate::records::register::{Register, RegisteredCopies};
 use crate::volumes::heirs::LostWithCell;
 use crate::volumes::{self, Located};
-use crate::{Invalid, MeshDir, in_parallel, invalid};
+use crate::{Invalid, MeshDir, in_parallel, invalid, unavailable};
 use anyhow::{Context, Result};
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
@@ -124,6 +124,14 @@ impl<'a> StoreSurvey<'a> {
     fn check_has_no_strangers(self, line: &mut LineVisits, own: &[RegisteredCopies]) -> Result<()> {
         let (own, mut listed) =
             (HashSet::<_>::from_iter(own.iter().map(|it| it.id())), line.list());
+        // Only the old group's stores could tell of a volume that a drain would leave behind.
+        if let Some(old) = self.plan.predecessor(line.groups[0]).filter(|it| line.is_silent(it)) {
+            return Err(unavailable!(
+                "no store of group {} answers, so it may keep volumes that this mesh directory does not \
+                 know; start one, or take the hosts that are gone for good out of the config",
+                old.number
+            ));
+        }
         listed.retain(|it| !own.contains(&it.volume));
         if listed.is_empty() {
             return Ok(());
