@@ -10,6 +10,7 @@ use crate::surroundings::Surroundings;
 use crate::wake::NextWake;
 use std::time::Duration;
 use tallyguard_copies::{Cover, FromStore, SECONDING, Shortfall, ToStore};
+use tallyguard_layout::Listed;
 use tallyguard_protocol::ids::{Digest, PublicKey};
 use tallyguard_protocol::planted::Bug;
 
@@ -75,9 +76,15 @@ impl Replica {
             second.ask_at = around.now + PATIENCE;
             wake.is_due(second.ask_at);
             let question = ToStore::AskCover { id: second.id, volume: self.id, head: digest };
+            // A store of 0.7 gives no cover until a head has named a group, but it does locate a synced log.
+            let may_locate =
+                self.manifests.settled.is_none() && self.only_file_of(digest).is_some();
             for peer in peers {
                 if around.peers.is_up(peer) {
                     around.tell_peer(peer, question.clone());
+                    if may_locate {
+                        around.tell_peer(peer, ToStore::Locate { volume: self.id, head: digest });
+                    }
                 }
             }
         }
@@ -88,6 +95,19 @@ impl Replica {
         let sought = self.seconds.sought.iter_mut();
         for second in sought.filter(|it| it.id == id && !it.givers.contains(&peer)) {
             second.givers.push(peer);
+        }
+    }
+
+    /// The log of a state that needs no other file.
+    fn only_file_of(&self, digest: Digest) -> Option<Listed> {
+        self.files.find(digest).filter(|it| it.inventory.files.is_empty())?.log
+    }
+
+    /// A peer that has synced the only file of a state has seconded it.
+    pub fn seconded_by_log(&mut self, peer: PublicKey, digest: Digest, log: Listed) {
+        let sought = self.seconds.sought.iter().find(|it| it.digest == digest).map(|it| it.id);
+        if let Some(id) = sought.filter(|_| self.only_file_of(digest) == Some(log)) {
+            self.seconded(peer, id);
         }
     }
 

@@ -354,7 +354,12 @@ impl StoreCore {
                 }
             }
             FromStore::Located { volume, head, log } => {
-                self.with(volume, |it, around| it.located(machine, head, log, around));
+                self.with(volume, |it, around| {
+                    if let Some(log) = log.filter(|_| !around.is_revoked(machine)) {
+                        it.seconded_by_log(machine, head, log);
+                    }
+                    it.located(machine, head, log, around);
+                });
             }
             // What a revoked store gives is checked by hash, and may be the last copy. But its word is worth nothing.
             FromStore::Covered { id, volume, cover: Some(cover) }
