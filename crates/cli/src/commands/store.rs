@@ -11,7 +11,6 @@ use std::time::Duration;
 use tallyguard_ops::stores::hosts::StoreHost;
 use tallyguard_ops::stores::plan::store_manifest_path;
 use tallyguard_ops::stores::visit::StoreVisit;
-use tallyguard_protocol::store_settings::STOPPED_MARK;
 use tallyguard_supervisor::store::{StoreJob, StoreSupervisor};
 use tallyguard_supervisor::supervisor::Policy;
 
@@ -52,13 +51,12 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         Failure::usage("name the store's disk, with --dir or `dir` under [store]")
     })?;
     let manifest = mesh.choose_path(args.manifest, &config.manifest);
-    let mark = data_dir.join(STOPPED_MARK);
     let job = StoreJob {
         mesh: mesh.path.clone(),
         machine: machine.clone(),
         image: std::env::current_exe()?,
         manifest: manifest.unwrap_or_else(|| store_manifest_path(&mesh.path)),
-        data_dir,
+        data_dir: data_dir.clone(),
         bind,
         metrics: args.metrics.or(config.metrics),
         log: None,
@@ -83,7 +81,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     };
     tracing::info!(signal = stop.and_then(signal_name), "stopping the store");
     drop(supervisor);
-    if let Err(error) = std::fs::File::create(mark) {
+    if let Err(error) = tallyguard_store::close_history(&data_dir) {
         tracing::warn!(%error, "a copy of the store's directory will count as a new disk");
     }
     Ok(())

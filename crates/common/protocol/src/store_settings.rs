@@ -10,9 +10,9 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::str::FromStr;
 
-/// An empty file that a host leaves in its store's directory at an orderly stop. A copy of the directory that has it
-/// is taken to have all that the store gave receipts for.
-pub const STOPPED_MARK: &str = ".stopped";
+/// It ends the name of the folder that `volume seed` fills in a store's directory. The store removes one that is not
+/// locked.
+pub const SEED_SUFFIX: &str = ".seed";
 
 /// What the host tells a store at launch, as JSON.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -21,7 +21,7 @@ use tallyguard_store_core::{
     FileSlot, FileStanding, MAX_LABEL, Shelf, ShelfOp, ShelfReply, ShelvedFile, VolumeOp,
 };
 
-const LABEL: &str = "manifests";
+pub(crate) const LABEL: &str = "manifests";
 /// Each segment's stamp when it last matched its hash. If it is lost, receipts wait for their hashing.
 const CHECKED: &str = "checked";
 const CHECKED_FORMAT: Format = Format::new("list of checked segments", 1);
@@ -57,16 +57,35 @@ struct VolumeShelf {
 struct ChangeMark {
     /// None while the shelf is changing it.
     stamp: Option<InodeStamp>,
+    attributes: FileAttributes,
     standing: FileStanding,
 }
 
 impl ChangeMark {
     fn compare(&mut self, found: &Metadata) {
-        if let Some(stamp) = &mut self.stamp {
-            let before = std::mem::replace(stamp, stamp_of(found));
-            self.standing = self.standing.max(standing_since(before, found));
+        if let Some(before) = self.stamp {
+            let standing = match standing_since(before, found) {
+                // A restore in place moves only the change time too, but leaves nothing that explains it.
+                FileStanding::Touched if self.attributes == attributes_of(found) => {
+                    FileStanding::Foreign
+                }
+                standing => standing,
+            };
+            self.standing = self.standing.max(standing);
+            self.note(found);
         }
     }
+
+    fn note(&mut self, found: &Metadata) {
+        (self.stamp, self.attributes) = (Some(stamp_of(found)), attributes_of(found));
+    }
+}
+
+/// A file's mode, user, group and number of links.
+type FileAttributes = (u32, u32, u32, u64);
+
+fn attributes_of(found: &Metadata) -> FileAttributes {
+    (found.mode(), found.uid(), found.gid(), found.nlink())
 }
 
 /// A file's inode and change time.
@@ -111,6 +130,11 @@ fn read_whole(dir: &Dir, name: &str, limit: usize) -> io::Result<Bytes> {
     Ok(bytes.into())
 }
 
+pub(crate) fn subdirectory(root: &Dir, name: &str) -> io::Result<Dir> {
+    let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    Dir::from_fd(rustix::fs::openat(root, name, flags, Mode::empty())?)
+}
+
 fn read_label(dir: &Dir) -> io::Result<Bytes> {
     read_whole(dir, LABEL, MAX_LABEL)
 }
@@ -140,15 +164,12 @@ impl DirShelf {
         Self { root, volumes: Mutex::default() }
     }
 
-    fn subdirectory(&self, name: &str) -> io::Result<Dir> {
-        let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-        Dir::from_fd(rustix::fs::openat(&self.root, name, flags, Mode::empty())?)
-    }
-
     /// A volume whose label is lost is introduced again by its peers or its program.
     fn labels(&self) -> io::Result<Vec<Bytes>> {
         let names = self.root.list()?.into_iter().filter(|it| it.parse::<VolumeId>().is_ok());
-        Ok(names.filter_map(|name| read_label(&self.subdirectory(&name).ok()?).ok()).collect())
+        Ok(names
+            .filter_map(|name| read_label(&subdirectory(&self.root, &name).ok()?).ok())
+            .collect())
     }
 
     /// The file has no name, so that nobody who copies or removes the directory meets it.
@@ -172,7 +193,7 @@ impl DirShelf {
 
     fn make(&self, volume: VolumeId) -> io::Result<Arc<VolumeShelf>> {
         let (name, parent) = (volume.to_string(), self.root.prepare_sync()?);
-        if self.subdirectory(&name).is_err_and(|it| it.kind() == ErrorKind::NotADirectory) {
+        if subdirectory(&self.root, &name).is_err_and(|it| it.kind() == ErrorKind::NotADirectory) {
             set_aside(&self.root, &name)?;
         }
         match rustix::fs::mkdirat(&self.root, &name, Mode::from_raw_mode(0o755)) {
@@ -180,14 +201,15 @@ impl DirShelf {
             Err(error) => return Err(error.into()),
         }
         let (marks, label, checked) = Default::default();
-        let shelf = Arc::new(VolumeShelf { dir: self.subdirectory(&name)?, marks, label, checked });
+        let shelf =
+            Arc::new(VolumeShelf { dir: subdirectory(&self.root, &name)?, marks, label, checked });
         lock(&self.volumes).insert(volume, shelf.clone());
         Ok(shelf)
     }
 
     fn erase(&self, volume: VolumeId) -> io::Result<()> {
         lock(&self.volumes).remove(&volume);
-        let dir = self.subdirectory(&volume.to_string())?;
+        let dir = subdirectory(&self.root, &volume.to_string())?;
         let is_ours = |name: &&String| {
             FileName::parse(name).is_some()
                 || name.ends_with(DRAFT_SUFFIX)
@@ -253,11 +275,11 @@ impl VolumeShelf {
                 let found = file.metadata()?;
                 let standing = match lock(&self.checked).get(&parsed) {
                     _ if !parsed.is_segment() => FileStanding::Untouched,
-                    Some(&hashed) => standing_since(hashed, &found),
-                    None => FileStanding::Foreign,
+                    Some(&hashed) if hashed == stamp_of(&found) => FileStanding::Untouched,
+                    _ => FileStanding::Foreign,
                 };
-                let stamp = Some(stamp_of(&found));
-                lock(&self.marks).insert(parsed, ChangeMark { stamp, standing });
+                let (stamp, attributes) = (Some(stamp_of(&found)), attributes_of(&found));
+                lock(&self.marks).insert(parsed, ChangeMark { stamp, attributes, standing });
             }
         }
         match read_label(&self.dir) {
@@ -397,8 +419,8 @@ impl VolumeShelf {
     }
 
     fn mark(&self, name: FileName, file: &File) -> io::Result<()> {
-        let stamp = stamp_of(&file.metadata()?);
-        lock(&self.marks).entry(name).or_default().stamp = Some(stamp);
+        let found = file.metadata()?;
+        lock(&self.marks).entry(name).or_default().note(&found);
         Ok(())
     }
 

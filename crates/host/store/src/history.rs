@@ -10,8 +10,7 @@ use tallyguard_protocol::record::{Record, WINDOW};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct VolumeHistory {
-    /// None if release 0.7 made the store's directory, since that kept no history.
-    pub kept_since: Option<u64>,
+    pub kept_since: u64,
     /// That of the first head that was read since then.
     first_counter: Option<u64>,
     /// The highest counter of a record that has disappeared since.
@@ -25,7 +24,7 @@ pub(crate) struct VolumeHistory {
 }
 
 impl VolumeHistory {
-    pub fn since(kept_since: Option<u64>) -> Self {
+    pub fn since(kept_since: u64) -> Self {
         Self { kept_since, ..Self::default() }
     }
 
@@ -54,13 +53,15 @@ impl VolumeHistory {
     pub fn report(&self, head: HeadPosition, now: u64) -> ReceiptReport {
         // No owner seals a record more than a window past the head, and a claim skips a whole window.
         let has_outrun_them = |first: u64| head.counter >= first.saturating_add(WINDOW);
-        let records = match self.kept_since {
-            _ if head.counter < self.lost_counter => ReceiptedRecords::Lost,
-            Some(since) if !self.first_counter.is_some_and(has_outrun_them) => {
-                // The times were rounded down, which must not make the files older or the epoch younger.
-                ReceiptedRecords::KeptFor(Duration::from_millis(now.saturating_sub(since + 1)))
-            }
-            _ => ReceiptedRecords::Kept,
+        let records = if head.counter < self.lost_counter {
+            ReceiptedRecords::Lost
+        } else if self.first_counter.is_some_and(has_outrun_them) {
+            ReceiptedRecords::Kept
+        } else {
+            // The times were rounded down, which must not make the files older or the epoch younger.
+            ReceiptedRecords::KeptFor(Duration::from_millis(
+                now.saturating_sub(self.kept_since + 1),
+            ))
         };
         let began_after = self.epoch.and_then(|epoch| match epoch.cmp(&head.epoch) {
             std::cmp::Ordering::Less => self.lasted_until,
@@ -91,7 +92,7 @@ mod tests {
 
     #[test]
     fn a_new_disk_answers_for_its_machine_only_after_a_claim_or_a_window_of_writes() {
-        let mut history = VolumeHistory::since(Some(99));
+        let mut history = VolumeHistory::since(99);
         let young = KeptFor(Duration::from_millis(900));
         assert_eq!(report(&history, EPOCH, EPOCH + WINDOW).records, young);
         history.note(&head(EPOCH, EPOCH + 5), Some(200), None);
@@ -104,7 +105,8 @@ mod tests {
 
     #[test]
     fn a_record_that_has_disappeared_is_owed_until_the_head_reaches_it() {
-        let mut history = VolumeHistory::since(None);
+        let mut history = VolumeHistory::since(0);
+        history.note(&Record::UNBORN, None, None);
         assert!(history.note(&head(EPOCH, EPOCH), None, Some(EPOCH + 2)));
         assert!(!history.note(&head(EPOCH, EPOCH + 1), None, None));
         assert_eq!(report(&history, EPOCH, EPOCH + 1).records, Lost);
@@ -113,7 +115,7 @@ mod tests {
 
     #[test]
     fn an_epoch_is_dated_by_the_last_reading_of_an_earlier_one() {
-        let (mut history, next) = (VolumeHistory::since(None), 3 * EPOCH);
+        let (mut history, next) = (VolumeHistory::since(0), 3 * EPOCH);
         let age = |it: &VolumeHistory, epoch| Some(report(it, epoch, epoch).epoch_age?.as_millis());
         history.note(&head(EPOCH, EPOCH), Some(101), None);
         history.note(&head(EPOCH, EPOCH), Some(501), None);

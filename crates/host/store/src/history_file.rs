@@ -1,13 +1,20 @@
 //! Keeps each volume's [history](crate::history) in one file of the store's directory.
 //!
 //! The file says when the directory was begun, and then has each change. A thread appends those, so no link waits.
+//!
+//! Only two things show that a directory is the one that gave the store's receipts: the very file that the store last
+//! wrote, or a history that an orderly stop has closed by renaming it. Any other directory counts as a new disk.
 
+use crate::dir_shelf::LABEL;
 use crate::history::VolumeHistory;
+use rustix::fs::AtFlags;
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
 use std::sync::mpsc;
 use std::time::{Duration, Instant, SystemTime};
 use tallyguard_copies::{HeadPosition, ReceiptReport};
@@ -15,10 +22,11 @@ use tallyguard_enclave::Dir;
 use tallyguard_protocol::head_reader::{HeadReading, ReadHead};
 use tallyguard_protocol::ids::VolumeId;
 use tallyguard_protocol::record::Record;
-use tallyguard_protocol::store_settings::STOPPED_MARK;
 use tallyguard_protocol::wire::Format;
 
 const HISTORY: &str = ".history";
+/// Its name while the store is stopped.
+const CLOSED: &str = ".stopped";
 const DRAFT: &str = ".history.draft";
 const FORMAT: Format = Format::new("store history", 1);
 const MAX_LENGTH: u64 = 256 << 20;
@@ -30,7 +38,7 @@ const SPARE_ENTRIES: usize = 1024;
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 enum HistoryEntry {
     /// The first.
-    Directory { kept_since: Option<u64>, file: FileIdentity },
+    Directory { kept_since: u64, file: FileIdentity },
     /// None once the volume has been erased.
     Volume(VolumeId, Option<VolumeHistory>),
 }
@@ -40,6 +48,35 @@ type FileIdentity = (u64, Option<SystemTime>);
 
 fn identity_of(file: &File) -> io::Result<FileIdentity> {
     file.metadata().map(|it| (it.ino(), it.created().ok()))
+}
+
+/// A write gives a file's two times one value. A restore in place puts the old time of writing back.
+fn is_as_written(file: &File) -> io::Result<bool> {
+    file.metadata().map(|it| (it.mtime(), it.mtime_nsec()) == (it.ctime(), it.ctime_nsec()))
+}
+
+/// A rename moves only one of the file's times, so this writes its first byte again.
+fn rename_to_history(dir: &Dir, from: &str) -> io::Result<()> {
+    dir.rename(from, HISTORY)?;
+    let mut first = [0];
+    dir.open(HISTORY)?.read_exact(&mut first)?;
+    dir.open_to_rewrite(HISTORY)?.write_all_at(&first, 0)
+}
+
+fn has_lost_its_label(dir: &Dir, volume: VolumeId) -> bool {
+    let found = rustix::fs::statat(dir, format!("{volume}/{LABEL}"), AtFlags::SYMLINK_NOFOLLOW);
+    matches!(found, Err(Errno::NOENT | Errno::NOTDIR))
+}
+
+/// Lets a copy of a store's directory keep its history. Call it once the store has ended.
+pub fn close_history(path: &Path) -> io::Result<()> {
+    let dir = Dir::at(path)?;
+    // Another store may be running there.
+    let (_lock, directory) = (dir.lock()?, dir.prepare_sync()?);
+    if let (_, HISTORY) = Histories::read(&dir)? {
+        dir.rename(HISTORY, CLOSED)?;
+    }
+    directory.sync()
 }
 
 fn now() -> u64 {
@@ -64,25 +101,22 @@ impl HistoryEntry {
 
 #[derive(Debug, Clone)]
 struct Histories {
-    kept_since: Option<u64>,
+    kept_since: u64,
     volumes: HashMap<VolumeId, VolumeHistory>,
 }
 
 impl Histories {
     fn begun_now() -> Self {
-        Self { kept_since: Some(now()), volumes: HashMap::new() }
+        Self { kept_since: now(), volumes: HashMap::new() }
     }
 
-    fn read(dir: &Dir) -> io::Result<Self> {
-        let names = dir.list()?;
-        let folders = HashSet::<VolumeId>::from_iter(names.iter().filter_map(|it| it.parse().ok()));
-        let file = match dir.open(HISTORY) {
-            // Release 0.7 kept no history.
-            Err(error) if error.kind() == ErrorKind::NotFound => {
-                let kept_since = folders.is_empty().then(now);
-                return Ok(Self { kept_since, volumes: HashMap::new() });
-            }
-            opened => opened?,
+    /// It also gives the file's name, and fails unless the directory shows that it has been kept.
+    fn read(dir: &Dir) -> io::Result<(Self, &'static str)> {
+        let (file, name) = match (dir.open_if_regular(HISTORY)?, dir.open_if_regular(CLOSED)?) {
+            (Some(file), None) => (file, HISTORY),
+            (None, Some(file)) => (file, CLOSED),
+            (None, None) => return Err(io::Error::new(ErrorKind::NotFound, "it has no history")),
+            (Some(_), Some(_)) => return Err(io::Error::other("another was copied over it")),
         };
         let mut bytes = Vec::new();
         (&file).take(MAX_LENGTH).read_to_end(&mut bytes)?;
@@ -90,14 +124,14 @@ impl Histories {
         let Some(HistoryEntry::Directory { kept_since, file: identity }) = entries.next() else {
             return Err(io::Error::other("its history is damaged"));
         };
-        if identity != identity_of(&file)? && !names.iter().any(|it| it == STOPPED_MARK) {
+        if name == HISTORY && !(identity == identity_of(&file)? && is_as_written(&file)?) {
             return Err(io::Error::other("it was copied from a store that had not been stopped"));
         }
         let mut histories = Self { kept_since, volumes: HashMap::new() };
         entries.for_each(|entry| histories.apply(entry));
-        let vanished = histories.volumes.iter_mut().filter(|it| !folders.contains(it.0));
-        vanished.for_each(|(_, history)| *history = VolumeHistory::since(Some(now())));
-        Ok(histories)
+        let vanished = histories.volumes.iter_mut().filter(|it| has_lost_its_label(dir, *it.0));
+        vanished.for_each(|(_, history)| *history = VolumeHistory::since(now()));
+        Ok((histories, name))
     }
 
     fn apply(&mut self, entry: HistoryEntry) {
@@ -120,13 +154,13 @@ impl Histories {
         [first].into_iter().chain(volumes).for_each(|entry| entry.append_to(&mut bytes));
         file.write_all(&bytes)?;
         file.sync_data()?;
-        dir.rename(DRAFT, HISTORY)?;
-        dir.remove_if_present(STOPPED_MARK)?;
+        rename_to_history(dir, DRAFT)?;
+        dir.remove_if_present(CLOSED)?;
         directory.sync()?;
         Ok((dir.open(HISTORY)?, self.volumes.len() + SPARE_ENTRIES))
     }
 
-    /// Runs until the store ends. It writes the whole file again if that fails, is removed, or has grown long.
+    /// Runs until the store ends. It writes the whole file again if that fails, is removed or changed, or has grown long.
     fn keep_saving(mut self, dir: &Dir, mut open: Option<(File, usize)>, changes: &HistoryChanges) {
         loop {
             let (sync_at, mut is_synced) = (Instant::now() + SYNC_INTERVAL, true);
@@ -146,7 +180,8 @@ impl Histories {
             }
             let is_saved = |(file, room): &(File, usize)| {
                 let is_linked = file.metadata().is_ok_and(|it| it.nlink() > 0);
-                *room > 0 && is_linked && (is_synced || file.sync_data().is_ok())
+                let is_own = is_linked && is_as_written(file).unwrap_or(false);
+                *room > 0 && is_own && (is_synced || file.sync_data().is_ok())
             };
             open = open.filter(is_saved).or_else(|| self.write(dir).ok());
         }
@@ -171,10 +206,20 @@ pub(crate) struct StoreHistory {
 impl StoreHistory {
     /// Call it before the store gives any receipt. A disk that takes no file does not make it fail.
     pub fn open(dir: &Dir) -> io::Result<Self> {
-        let histories = Histories::read(dir).unwrap_or_else(|why| {
-            tracing::warn!(%why, "the store's directory counts as a new disk");
-            Histories::begun_now()
-        });
+        // A full disk may take no new history, and the old one must not then vouch for a later copy.
+        let histories = match Histories::read(dir) {
+            Ok((histories, name)) => {
+                _ = (name == CLOSED).then(|| rename_to_history(dir, CLOSED));
+                histories
+            }
+            Err(why) => {
+                if dir.list()?.iter().any(|it| it.parse::<VolumeId>().is_ok()) {
+                    tracing::warn!(%why, "the store's directory counts as a new disk");
+                }
+                _ = dir.remove_if_present(CLOSED).and_then(|()| dir.remove_if_present(HISTORY));
+                Histories::begun_now()
+            }
+        };
         let (open, (changes, heard)) = (histories.write(dir).ok(), mpsc::channel());
         let (saved, dir) = (histories.clone(), dir.clone());
         tallyguard_io::spawn("history", move || saved.keep_saving(&dir, open, &heard))?;
@@ -228,39 +273,42 @@ impl StoreHistory {
 mod tests {
     use super::*;
     use std::fs;
-    use std::path::Path;
 
     const VOLUME: VolumeId = VolumeId([7; 16]);
 
-    fn read(path: &Path) -> io::Result<Option<u64>> {
-        Histories::read(&Dir::at(path)?).map(|it| it.volumes[&VOLUME].kept_since)
+    fn read(path: &Path) -> io::Result<u64> {
+        Histories::read(&Dir::at(path)?).map(|it| it.0.volumes[&VOLUME].kept_since)
+    }
+
+    fn label(path: &Path) {
+        fs::create_dir_all(path.join(VOLUME.to_string())).unwrap();
+        fs::write(path.join(VOLUME.to_string()).join(LABEL), "label").unwrap();
     }
 
     /// A store's directory, which has had the volume since the time 5.
     fn used(path: &Path) {
-        fs::create_dir_all(path.join(VOLUME.to_string())).unwrap();
-        let volumes = HashMap::from([(VOLUME, VolumeHistory::since(Some(5)))]);
-        Histories { kept_since: Some(5), volumes }.write(&Dir::at(path).unwrap()).unwrap();
+        label(path);
+        let volumes = HashMap::from([(VOLUME, VolumeHistory::since(5))]);
+        Histories { kept_since: 5, volumes }.write(&Dir::at(path).unwrap()).unwrap();
     }
 
     #[test]
-    fn an_empty_directory_is_new_and_one_of_release_0_7_has_no_date() {
-        let scratch = tempfile::tempdir().unwrap();
-        let since = || Histories::read(&Dir::at(scratch.path()).unwrap()).unwrap().kept_since;
-        assert!(since().is_some());
-        fs::create_dir(scratch.path().join(VOLUME.to_string())).unwrap();
-        assert_eq!(since(), None);
+    fn a_directory_with_no_history_is_new_though_it_has_volumes() {
+        let (scratch, start) = (tempfile::tempdir().unwrap(), now());
+        label(scratch.path());
+        let history = StoreHistory::open(&Dir::at(scratch.path()).unwrap()).unwrap();
+        assert!(history.of(VOLUME).kept_since >= start);
     }
 
     #[test]
-    fn a_history_outlasts_a_torn_entry_but_not_its_volumes_folder() {
+    fn a_history_outlasts_a_torn_entry_but_not_its_volumes_files() {
         let scratch = tempfile::tempdir().unwrap();
         used(scratch.path());
         let file = File::options().append(true).open(scratch.path().join(HISTORY));
         file.unwrap().write_all(&[40, 1, 2]).unwrap();
-        assert_eq!(read(scratch.path()).unwrap(), Some(5));
-        fs::remove_dir(scratch.path().join(VOLUME.to_string())).unwrap();
-        assert!(read(scratch.path()).unwrap() > Some(5));
+        assert_eq!(read(scratch.path()).unwrap(), 5);
+        fs::remove_file(scratch.path().join(VOLUME.to_string()).join(LABEL)).unwrap();
+        assert!(read(scratch.path()).unwrap() > 5);
     }
 
     #[test]
@@ -276,13 +324,32 @@ mod tests {
         let scratch = tempfile::tempdir().unwrap();
         let [old, new] = ["old", "new"].map(|it| scratch.path().join(it));
         used(&old);
-        fs::create_dir_all(new.join(VOLUME.to_string())).unwrap();
+        label(&new);
         fs::copy(old.join(HISTORY), new.join(HISTORY)).unwrap();
-        assert!(read(&new).is_err());
-        fs::write(new.join(STOPPED_MARK), "").unwrap();
-        assert_eq!(read(&new).unwrap(), Some(5));
+        assert!(close_history(&new).is_err() && read(&new).is_err());
+        fs::remove_file(new.join(HISTORY)).unwrap();
+        close_history(&old).unwrap();
+        fs::copy(old.join(CLOSED), new.join(CLOSED)).unwrap();
+        assert_eq!(read(&new).unwrap(), 5);
         StoreHistory::open(&Dir::at(&new).unwrap()).unwrap();
-        assert!(!new.join(STOPPED_MARK).exists());
-        assert_eq!(read(&new).unwrap(), Some(5));
+        assert!(!new.join(CLOSED).exists());
+        assert_eq!(read(&new).unwrap(), 5);
+    }
+
+    #[test]
+    fn a_running_stores_backup_is_a_new_disk_even_if_it_is_restored_in_place() {
+        for is_stopped in [false, true] {
+            let scratch = tempfile::tempdir().unwrap();
+            used(scratch.path());
+            let path = scratch.path().join(HISTORY);
+            let backup = fs::read(&path).unwrap();
+            if is_stopped {
+                close_history(scratch.path()).unwrap();
+            }
+            assert_eq!(read(scratch.path()).unwrap(), 5);
+            fs::write(&path, backup).unwrap();
+            File::open(&path).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+            assert!(read(scratch.path()).is_err());
+        }
     }
 }

@@ -97,6 +97,8 @@ fn run<S: Shelf + Send + Sync + 'static>(
     let history = StoreHistory::open(&dir)?;
     let shell = StoreShell::new(credentials, &settings, core, listener, &disk, history, metrics)?;
     let (mail, more_mail) = (shell.mail(), shell.mail());
+    let root = dir.clone();
+    tallyguard_io::spawn("seeds", move || crate::seeds::keep_sweeping(&root))?;
     tallyguard_io::spawn("directory", move || watch_directory(&dir, &mail))?;
     tallyguard_io::spawn("briefings", move || read_briefings(&more_mail))?;
     Ok(crate::crew::run(shell, disk)?)

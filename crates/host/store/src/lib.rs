@@ -13,10 +13,12 @@ mod history_file;
 mod launch;
 mod links;
 mod metrics;
+mod seeds;
 mod shares;
 mod shell;
 mod volume_share;
 mod workers;
 
 pub use dir_shelf::DirShelf;
+pub use history_file::close_history;
 pub use launch::{main, main_with};

@@ -77,7 +77,13 @@ fn a_segment_that_was_copied_or_written_is_foreign_but_one_with_a_new_mode_is_on
         fs::remove_file(path).and_then(|()| fs::write(path, bytes)).unwrap();
         fs::File::open(path).unwrap().set_modified(written_at.unwrap()).unwrap();
     };
-    let changes: [(fn(&Path), _); 3] = [
+    let restore_in_place = |path: &Path| {
+        let written_at = fs::metadata(path).unwrap().modified().unwrap();
+        overwrite(path);
+        fs::File::open(path).unwrap().set_modified(written_at).unwrap();
+    };
+    let changes: [(fn(&Path), _); 4] = [
+        (restore_in_place, FileStanding::Foreign),
         (overwrite, FileStanding::Foreign),
         (put_back, FileStanding::Foreign),
         (|path| until_it_shows(path, || set_mode(path, 0o600)), FileStanding::Touched),
@@ -87,9 +93,10 @@ fn a_segment_that_was_copied_or_written_is_foreign_but_one_with_a_new_mode_is_on
         let (shelf, _) = OpenShelf::at(root.path());
         shelf.add_a_segment();
         change(&path(root.path(), SEGMENT));
-        for op in [VolumeOp::Look, VolumeOp::Open("label".into())] {
-            assert_eq!(shelf.standings(op), [(SEGMENT, standing)]);
-        }
+        assert_eq!(shelf.standings(VolumeOp::Look), [(SEGMENT, standing)]);
+        // Nothing says why a file changed while the store was stopped.
+        let reopened = shelf.standings(VolumeOp::Open("label".into()));
+        assert_eq!(reopened, [(SEGMENT, FileStanding::Foreign)]);
     }
 }
 

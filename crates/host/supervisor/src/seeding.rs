@@ -3,7 +3,8 @@
 
 use anyhow::{Context, Result};
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use tallyguard_layout::{FileKind, FileName, LogScanner, counter_of};
 use tallyguard_ops::files::config::ByteSize;
@@ -11,6 +12,7 @@ use tallyguard_ops::files::document::create_dir;
 use tallyguard_ops::invalid;
 use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::ids::{Digest, VolumeId};
+use tallyguard_protocol::store_settings::SEED_SUFFIX;
 
 /// Copies the volume's files from `disk`, which it leaves as it is. Returns how many bytes they have.
 ///
@@ -54,19 +56,40 @@ pub fn seed(
     }
     // The store would remove drafts from the volume's own folder.
     let [drafts, target] =
-        [format!(".{volume}.seed"), volume.to_string()].map(|it| store_dir.join(it));
-    create_dir(&drafts)?;
-    for name in &names {
+        [format!(".{volume}{SEED_SUFFIX}"), volume.to_string()].map(|it| store_dir.join(it));
+    let _lock = make_and_lock(&drafts)?;
+    let copied = copy_by_way_of(&names, disk, &drafts, &target);
+    let removed = fs::remove_dir_all(&drafts);
+    copied?;
+    removed?;
+    Ok(bytes)
+}
+
+/// The store removes a seed's folder unless it is locked, and may do so just before the lock is taken.
+fn make_and_lock(folder: &Path) -> Result<File> {
+    loop {
+        create_dir(folder)?;
+        let lock = match File::open(folder) {
+            Err(error) if error.kind() == ErrorKind::NotFound => continue,
+            opened => opened?,
+        };
+        lock.lock()?;
+        if lock.metadata()?.nlink() > 0 {
+            return Ok(lock);
+        }
+    }
+}
+
+fn copy_by_way_of(names: &[String], disk: &Path, drafts: &Path, target: &Path) -> Result<()> {
+    for name in names {
         let (from, draft) = (disk.join(name), drafts.join(format!("{name}.draft")));
         fs::copy(&from, &draft).with_context(|| format!("cannot copy {from:?}"))?;
         File::open(&draft)?.sync_all()?;
         fs::rename(draft, drafts.join(name))?;
     }
-    create_dir(&target)?;
+    create_dir(target)?;
     names.iter().try_for_each(|name| fs::rename(drafts.join(name), target.join(name)))?;
-    File::open(&target)?.sync_all()?;
-    fs::remove_dir_all(&drafts)?;
-    Ok(bytes)
+    Ok(File::open(target)?.sync_all()?)
 }
 
 /// The counter of its last write. None unless it starts with a record whose digest needs no key.

@@ -20,11 +20,13 @@ enum Bug {
     /// As in release 0.7.
     OnlyTheHeadIsCounted,
     SparesAreNotAsked,
+    /// As it would if a silent zone abstained.
     OneZoneDatesTheEpoch,
     /// A store dates an epoch by when it first saw it, and not by when it last saw an earlier one.
     FirstSightDatesTheEpoch,
     OneWriteEndsOldReceipts,
     CopyOfARunningStoreKeepsItsHistory,
+    NoHistoryCountsAsKept,
 }
 
 #[derive(Clone, Copy, PartialEq, Hash, Default)]
@@ -61,15 +63,16 @@ impl HeldAdvance {
 
     fn is_loss_harmless(&self) -> bool {
         let Some((lost, true)) = self.loss else { return true };
-        let witnesses: &[usize] = if lost == THIRD { &[HOME, SPARE] } else { &[THIRD] };
-        let dates_it = |&it: &usize| {
+        // The hostile zone agrees, so one other zone is enough. So is the store's own zone.
+        let witnesses = [HOME, SPARE, THIRD].into_iter().filter(|it| *it != lost);
+        let dates_it = |it: usize| {
             let store = self.stores[it];
             store.has_read_earlier || store.has_read && self.has(FirstSightDatesTheEpoch)
         };
         self.stores[lost].has_read_earlier
             || usize::from(self.passed)
                 >= if self.has(OneWriteEndsOldReceipts) { 1 } else { WINDOW }
-            || witnesses.iter().any(dates_it)
+            || witnesses.clone().any(dates_it)
             || self.has(OneZoneDatesTheEpoch)
             || self.has(OnlyTheHeadIsCounted)
             || self.has(SparesAreNotAsked) && lost == SPARE
@@ -137,6 +140,7 @@ impl HeldAdvance {
         replace("is stopped, and has its directory carried over", has, false);
         if let Some((_, had)) = self.backup.filter(|it| it.0 == store) {
             replace("is restored", had, !self.has(CopyOfARunningStoreKeepsItsHistory));
+            replace("is restored with no history", had, !self.has(NoHistoryCountsAsKept));
         }
     }
 
@@ -202,4 +206,5 @@ fn each_rule_is_needed() {
     ];
     bugs.into_iter().for_each(|bug| breaks(run(Some(bug)), LOST, "gets an empty disk"));
     breaks(run(Some(CopyOfARunningStoreKeepsItsHistory)), LOST, "is restored");
+    breaks(run(Some(NoHistoryCountsAsKept)), LOST, "is restored with no history");
 }

@@ -77,7 +77,7 @@ fn advice(count: &CopyCount, hosts: &StoreHosts) -> Option<String> {
     let names = Vec::from_iter(count.forgetful().map(|store| hosts.name_of(store.machine)));
     (!names.is_empty()).then(|| {
         format!(
-            "launch it again: a write may yet be acked on files that {} lost",
+            "launch it again: a write may yet be acked on files that {} may have lost",
             names.join(" and ")
         )
     })

@@ -1,7 +1,7 @@
 //! A volume has healed only once no receipt of a lost disk can be used.
 
 use super::groups::homes;
-use super::signing::json_of;
+use super::signing::{json_of, sign};
 use super::{await_copies, destroy_host, kv_on, with_hosts};
 use crate::support::{Local, Mesh, eventually, run};
 use serde_json::{Value, json};
@@ -69,6 +69,18 @@ fn a_store_that_loses_a_write_past_the_head_while_it_runs_says_so() {
     await_healing(&mesh);
     std::fs::rename(folder, mesh.scratch("gone")).unwrap();
     assert_has_not_healed(&mesh, 0);
+}
+
+#[test]
+fn no_spare_has_lost_anything_because_another_zone_was_down_for_a_first_launch() {
+    let mesh = with_hosts(6);
+    sign(&mesh, "--volume ledger --copies 3 --space 1GiB").ok();
+    let home: usize = homes(&mesh)[0]["host-".len()..].parse().unwrap();
+    let away = [(home + 3) % 6, (home + 1) % 6, (home + 4) % 6].map(|it| &mesh.local.hosts()[it]);
+    away.iter().for_each(|host| host.kill());
+    kv_on(&mesh, "ledger", home).put("key", "value");
+    away.iter().for_each(|host| host.start().unwrap());
+    await_healing(&mesh);
 }
 
 #[test]

@@ -84,6 +84,14 @@ fn no_write_fails_while_every_host_is_rebooted_and_a_disk_is_replaced() {
         assert_eq!(printed.matches("it is safe").count(), count, "{printed}");
         if count == 1 {
             operator.turn_to(PAGE, "Replace a disk").next_block();
+            // The rest of that section needs a new launch, so an empty disk first mends under the load.
+            let lose = blocks(PAGE, "Replace a disk").remove(1).unwrap();
+            operator.shell(&lose[..lose.find("for volume").unwrap()]);
+            operator.shell(
+                "for volume in ledger busy; do
+                  until tallyguard volume copies $volume --json | grep -q '\"zones\": *3'; do sleep 0.1; done
+                done",
+            );
         }
         load.progress(10);
         load.stop_unharmed()[0].survives_in(Program::start(&mut busy_on(&operator, "host-23")));

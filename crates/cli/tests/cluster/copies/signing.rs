@@ -160,7 +160,8 @@ fn a_seed_puts_nothing_in_the_volumes_folder_until_it_has_copied_every_file() {
     let flags = ["volume", "seed", "--machine", "host-1", "--manifest", manifest, "--disk", "disk"];
     run(&mut mesh.command(&flags)).fails(1, "cannot copy");
     let id = json_of(&mesh, "volume inspect ledger")["id"].take();
-    assert!(!mesh.local.hosts()[1].data_dir.join(id.as_str().unwrap()).exists());
+    let (id, store) = (id.as_str().unwrap(), &mesh.local.hosts()[1].data_dir);
+    assert!(!store.join(id).exists() && !store.join(format!(".{id}.seed")).exists());
 }
 
 #[test]
@@ -177,7 +178,11 @@ fn a_retired_volume_gives_its_space_back_and_its_stores_delete_it() {
     let host = &mesh.local.hosts()[0];
     host.start().unwrap();
     eventually("its files are gone", || {
-        host.data_dir.read_dir().unwrap().all(|it| it.unwrap().path().is_file()).then_some(())
+        host.data_dir
+            .read_dir()
+            .unwrap()
+            .all(|it| it.unwrap().file_name() == ".history")
+            .then_some(())
     });
 }
 

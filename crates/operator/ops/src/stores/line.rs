@@ -75,6 +75,12 @@ impl<'a> LineVisits<'a> {
         lists.into_iter().flatten().flatten().collect()
     }
 
+    /// Whether the config lists hosts of this group, and none of their stores has answered.
+    pub fn is_silent(&self, group: &StoreGroup) -> bool {
+        let members = || group.machines().map(|it| &self.members[&it.1]);
+        members().any(|it| it.listed_zone.is_some()) && members().all(|it| it.visit.is_err())
+    }
+
     pub fn count(
         &mut self,
         volumes: Vec<(RegisteredCopies, CountedHead)>,
@@ -120,7 +126,6 @@ impl<'a> LineVisits<'a> {
         };
         let member_word = |(zone, machine)| MemberWord {
             zone,
-            is_home: group.is_home(count.volume.id(), machine),
             is_leaving: self.members[&machine].is_leaving,
             is_down: matches!(words[&machine].lacks, Some(CopyLack::Down(_))),
             report: words[&machine].receipts,

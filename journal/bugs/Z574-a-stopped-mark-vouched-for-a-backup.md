@@ -1,0 +1,14 @@
+# The mark of a stop vouched for a restored backup
+
+Status: fixed
+Found by: a tester of the stores and their tools, on real processes
+
+**How it showed.** A running store's backup was copied into a directory where a store had stopped. The count passed, and a held-back advance then lost the volume.
+
+**Cause.** The empty mark, or an unchanged inode, was taken as proof, and a copy in place keeps both.
+
+**Fix.** A stop renames the history, so the mark is the history itself, and a directory with both names is new. So is one whose history has had its time of writing put back. [The rule](../when-a-volume-has-healed.md) has the options.
+
+**Test.** `a_running_stores_backup_is_a_new_disk_even_if_it_is_restored_in_place`.
+
+**Cost.** A killed store's directory counts as new if the history's owner, mode or links change before the next start.
