@@ -43,7 +43,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Notices between launches](notices.md) | How does a boot learn what only a running neighbour knows? |
 | | [C, Python and measured scripts](other-languages.md) | How do other languages get the same promises from one SDK? |
 | | [A mounted directory](mount.md) | How is an unmodified program kept from a rollback, a clone and its host, and what does that cost? |
-| | [Hiding a mounted program's exit code](exit-codes.md) | How is a status kept from a host whose every user may ask the kernel for it? |
+| | [Hiding a mounted program's exit code](exit-codes.md) | Can a status be kept from a host whose every user may ask the kernel for it? |
 | | [Real programs](real-programs.md) | How do native packages, data files and the limits of `run` reach an enclave? |
 | | [Sealed SQL from C](sql-from-c.md) | What shape of interface is safe under coroutines and `longjmp`? |
 | | [Python's SQL driver](python-sql-driver.md) | How do the engine's rules hold under signals, greenlets, Django and SQLAlchemy? |

@@ -3,6 +3,8 @@
 Every process of an enclosure has an id in the host's namespace. Since Linux 6.15 any user can open a pidfd of it, and
 [read its status](bugs/Z427-any-user-read-a-mounted-programs-exit-status.md) once it has been reaped. No right is checked, so the only defence is that the kernel never gets the code.
 
+We built a listener in ceaf0d41, and [undid it](#why-it-was-undone) before any release. The bug is open.
+
 ## The options
 
 A C program tried the two ways of catching `exit_group`, each only for codes other than 0. These are three runs on a crowded machine.
@@ -16,14 +18,14 @@ A C program tried the two ways of catching `exit_group`, each only for codes oth
 
 - **A tracer** must trace every process, since children inherit the filter. A traced process is woken by signals that it ignores, so a sound program fails in plain use, as the first row shows.
   It also could not trace itself. That ruled it out before Redis or PostgreSQL was timed.
-- **A listener** costs nothing until a process fails. We chose it. For a child of the first process it traces that one thread for a moment, and has it exit again with 0.
-- **Killing the program at its exit** needs no tracing. But the filter would have to catch 0 too, which puts every success into the race below. It is kept for a program that may not be traced.
+- **A listener** costs nothing until a process fails. We built it. For a child of the first process it traces that one thread for a moment, and has it exit again with 0.
+- **Killing the program at its exit** needs no tracing. But the filter would have to catch 0 too, which puts every success into the race below. It was kept for a program that may not be traced.
 - **A wrapper, or a tracer of the main process alone,** changes nothing. The code is fixed before `PTRACE_EVENT_EXIT`, and a wrapper's child can be watched.
 
 ## The listener's race
 
 A signal whose handler lacks `SA_RESTART` can interrupt an exit before the listener has taken it. Newer C libraries then crash. Glibc 2.36 ends only that thread, which left a process alive in our trial.
-So a process whose main thread fails alone is killed. In both cases a failure stays a failure, though its parent sees a signal in place of the code.
+So we killed a process whose main thread failed alone. In both cases a failure stays a failure, though its parent sees a signal in place of the code.
 
 These are the wrong statuses in 300 failing exits under a timer, on a mount and on a crowded machine. From Linux 6.6 the listener is woken on the exiting thread's core, which shortens the race.
 
@@ -35,11 +37,28 @@ These are the wrong statuses in 300 failing exits under a timer, on a mount and 
 | | 0.1 ms | 34 | 19, 4 |
 | Two threads, with `SA_RESTART` | 0.1 ms | 0 | 1, 1, whose exits were put off for over 2 s |
 
-With `SA_RESTART`, the other cases had none. If a thread other than the main one loses the race under glibc 2.36, its process still lives on. The kernel gives a process's signals to its main thread first, so that is rarer.
+With `SA_RESTART`, the other cases had none. If a thread other than the main one loses the race under glibc 2.36, its process still lives on. We took that for rare, since most signals go to the main thread first. But `SIGCHLD` goes to the thread that forked.
+
+## Why it was undone
+
+A tester tried ordinary programs, on a crowded machine. Release 0.7 had no wrong status in any of these cases.
+
+| Case | With the listener | Control |
+|---|---|---|
+| [A worker thread kills its helper and calls `exit(1)`](bugs/Z601-a-threads-exit-left-its-process-alive.md) | The process lived on in 20 and 15 of 4,000 | 0 with `SA_RESTART` |
+| [dash runs `kill $a $b $c; exit 3`](bugs/Z602-a-shells-exit-became-a-segfault.md) | A segmentation fault in 70 and 77 of 2,400 | 0 if it waits first |
+
+Our trial of one thread had found none in 300, but its timer never sent two signals at once. Every child ran that risk, though no child's code was hidden.
+The listener did not hide everything either: `nobody` [read a secret bit from each exit](bugs/Z600-any-user-learns-whether-the-program-failed.md), and got 14, 12 and 14 of 16 right, against 8 by chance.
+
+## Left to try
+
+An `exit` and an `_exit` that are interposed through `LD_PRELOAD` could send the code to the first process and exit with 0, in the same way for every code. No exit would wait, and children would be left alone.
+That would miss static programs and direct system calls, such as Go's.
 
 ## What cannot be hidden
 
 - **A child's code.** Its parent reads the very field that the host does. It could be given the true code in `wait4` and `waitid`, but only by a tracer. Even that would miss a `signalfd`, whose `read` no filter can tell from others.
   `limit_the_host_learns_the_exit_code_of_a_programs_child` shows it.
 - **A death by a signal.** It makes no call that a filter could catch.
-- **Whether the code was 0,** where the program has made itself undumpable or the system forbids `ptrace`. The host may also see that from the timing.
+- **The timing of an exit,** which may show whether the program failed.

@@ -21,7 +21,7 @@ So the library uses two calls that the SDK hides from its documentation, `unless
 ### Whole appends
 
 A host [wound Redis back](bugs/Z380-a-host-could-wind-redis-back-with-a-torn-write.md) by killing it between the two requests into which the kernel had split a short append.
-A file that is opened only to append now bypasses the kernel's cache, so that an append of up to 256 pages of memory is one request.
+A file that is opened only to append now bypasses the kernel's cache, so that an append of up to 256 pages of memory is one request. A longer one is still split, and so the guide keeps its script.
 
 | What that costs | What the server does |
 |---|---|
@@ -33,6 +33,8 @@ Taking out the direct I/O, or the hold, fails a test. Taking out the dropping of
 Appends, overwrites, truncations and maps on 24 threads also gave the same bytes as a plain directory, in 36,000 steps.
 
 ### Whole writes at a file's end
+
+This was built in ceaf0d41, and undone before any release. The reasons follow the design.
 
 Longer appends were still split, and so was any write through the cache. A request names its thread, and the first process may read that thread's call in `/proc`. So the file server asks it about any piece at a file's end
 that could have a successor: a full one, or one that begins within a page and ends with one. Until the last piece, the inode keeps the former size. A later launch truncates the file to that when it first looks it up.
@@ -52,6 +54,16 @@ With `O_SYNC` the kernel sends such a sync for a writer that was killed, too. If
 
 Whole pages and short appends ask nothing, so PostgreSQL's writes and those of Redis's first log do not. Any other write that crosses a page at a file's end costs one round trip to the first process.
 For 5,000 bytes that was 75 to 172 µs a write against 56 to 183, in three runs on a machine too crowded to tell them apart.
+
+**Why it was undone.** The launch showed a part that the next boot took back. So a program could [sync that part, answer a client, and lose it](bugs/Z603-a-boot-took-back-synced-bytes.md).
+The truncation also [kept a damaged file from being removed](bugs/Z604-a-damaged-file-with-a-cut-write-stayed.md). These repairs were weighed, and none was built.
+
+| Repair | Why not |
+|---|---|
+| Any thread's sync keeps the part | The kernel answers `stat` and `read` from its cache, so a reply can rest on the part with no request at all. |
+| Any later change, sync or reply keeps it | That loses nothing, but protects nothing either. The host can delay an earlier reply until the first piece has come. |
+| Truncate once the writer has gone | The program may have seen the part by then. |
+| Later changes, syncs and replies wait until the call has ended, and a dead writer's part is kept first | This is left to try. The server must watch for the writer's death, and a stopped writer would hold up every reply. |
 
 ## Privacy
 

@@ -23,6 +23,8 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 
 | Bug | What happens |
 |---|---|
+| [Z380](Z380-a-host-could-wind-redis-back-with-a-torn-write.md) | A host can wind back a Redis that is started without the guide's script. |
+| [Z427](Z427-any-user-read-a-mounted-programs-exit-status.md), [Z600](Z600-any-user-learns-whether-the-program-failed.md) | Any user can read a mounted program's exit code. |
 | [Z439](Z439-sorts-fail-each-other.md) | Large sorts fail each other, and leave their data in the volume. |
 | [Z440](Z440-temporary-data-is-refused-for-too-long.md) | A refused temporary table never rolls back, and a sort that fits is refused. |
 | [Z441](Z441-late-reads-break-three-rules.md) | Late reads hold up asyncio, are failed by a close, and outlast a timeout. |
@@ -189,7 +191,7 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z351](Z351-a-vacuum-made-a-volume-look-empty.md) | After a `VACUUM`, a large volume estimated its size at 0, and limited its temporary files by that. | the limit is fixed | `a_vacuum_fits_though_the_volumes_estimate_of_its_size_is_too_small` |
 | [Z352](Z352-the-guides-balancer-dropped-a-busy-owner.md) | The guide's HAProxy reset every client of an owner whose writes took 250 ms. | fixed in the guide | None |
 | [Z353](Z353-standbys-beside-lost-or-full-stores.md) | No standby takes over with half of a group down, and two full stores can depose an owner. | open | None |
-| [Z380](Z380-a-host-could-wind-redis-back-with-a-torn-write.md) | A host could wind back the guide's Redis, by cutting one write short. | fixed for writes at a file's end, and a documented limit | `redis_by_itself_keeps_its_writes_though_the_host_saves_only_the_first_piece_of_one` |
+| [Z380](Z380-a-host-could-wind-redis-back-with-a-torn-write.md) | A host could wind back the guide's Redis, by cutting one write short. | fixed for the guide's Redis | `the_guides_redis_keeps_the_writes_after_a_torn_transaction` |
 | [Z381](Z381-stat-ran-ahead-of-a-write.md) | On a mount, `stat` can show a size that a map cannot reach yet. | open | |
 | [Z320](Z320-stores-drowned-a-slow-cell-in-reads.md) | A whole fleet with copies took up to 100 s to boot. | fixed | `a_slow_cell_is_sent_each_read_once_and_only_a_few_at_a_time` |
 | [Z321](Z321-a-slow-cell-deposed-live-owners.md) | Standbys deposed live owners while the cell was slow. | fixed | `a_slow_cell_makes_no_epoch_vacant` |

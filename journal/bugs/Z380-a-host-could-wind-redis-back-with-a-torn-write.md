@@ -1,6 +1,6 @@
 # A host could wind Redis back with a torn write
 
-Status: fixed for writes at a file's end, and a documented limit for others
+Status: fixed for the guide's Redis, and open for one that is started without its script
 Found by: a recorded history of Redis under quotas and kills, in which keys did not fit their count. It was never released.
 
 **How it showed.** Redis 7.0.15 ran as the guide said. A client sent `MULTI`, `INCR`, `EXPIRE` and `EXEC`, about 90 bytes, when the log was just short of a multiple of 4 KiB. The host withheld one answer of the
@@ -25,9 +25,8 @@ These were considered, and none closes the hole.
 | Commit a `write` only as a whole | A request does not say whether more of its call follows. |
 | Open appended files for direct I/O | A write of over 1 MiB is still split, and a host can make Redis's batches that large by pausing it. It was [built all the same](../mount.md#whole-appends), since it keeps smaller appends whole. |
 
-**The second fix.** Release 0.7 still lost bare Redis's writes, and more easily than its manual said. The log that a rewrite begins is not opened to append, so a transaction of 6 KB was enough.
-The file server now [learns each split call's length](../mount.md#whole-writes-at-a-files-end), and a later launch takes back one that did not finish. A script that stops the nodes and then the file server lost an acked write on 0.7
-in both cases, and in neither afterwards.
+**A second fix, which failed.** Release 0.7 still lost bare Redis's writes, and more easily than its manual said. The log that a rewrite begins is not opened to append, so a transaction of 6 KB was enough.
+We had the file server [learn each split call's length](../mount.md#whole-writes-at-a-files-end), and a later launch take back one that did not finish. Bare Redis then kept its writes.
+But other programs [lost bytes that they had synced](Z603-a-boot-took-back-synced-bytes.md), with no crash and nobody hostile. That is worse, so it was undone. The same page says what is left to try.
 
-**Tests.** `redis_by_itself_keeps_its_writes_though_the_host_saves_only_the_first_piece_of_one` and `a_write_at_the_end_is_whole_or_absent_however_the_kernel_splits_it`.
-`the_guides_redis_keeps_the_writes_after_a_torn_transaction` cuts the log with `truncate`, and `limit_a_crash_can_cut_a_write_that_began_within_the_file` shows what is left.
+**Tests.** `the_guides_redis_keeps_the_writes_after_a_torn_transaction` cuts the log with `truncate`. `known_issue_redis_by_itself_keeps_its_writes_though_only_a_piece_of_one_is_saved` cuts it as a host would, and is expected to fail.

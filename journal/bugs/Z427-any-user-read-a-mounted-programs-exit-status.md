@@ -1,14 +1,15 @@
 # Any user read a mounted program's exit status
 
-Status: fixed for the program's exit code, and a documented limit for its children and for signals
+Status: open for the program's exit code, and a documented limit for its children and for signals
 Found by: a tester of mounted programs
 
 **How it showed.** A program exited with a number that only its volume held. The user `nobody` opened a pidfd of it, and printed that number.
 
 **Cause.** The status was hidden only from `run`. The kernel gives it to any holder of a pidfd.
 
-**Fix.** The enclosure's first process takes the code at the exit, and has the program exit with 0. A client still reads the true code in the output. [A page](../exit-codes.md) has the options, and what cannot be hidden.
+**A fix that failed.** A seccomp listener took the code at the exit, and had the program exit with 0. Any user [still learnt whether it was 0](Z600-any-user-learns-whether-the-program-failed.md), in 12 to 14 right guesses of 16.
+Worse, a signal could interrupt the wait. [A thread's exit left its process alive](Z601-a-threads-exit-left-its-process-alive.md) in 15 to 20 of 4,000 tries, and [a shell's exit became a crash](Z602-a-shells-exit-became-a-segfault.md) in 70 to 77 of 2,400. So it was undone.
 
-**Cost.** An exit with a code other than 0 waits for the first process, and a signal in that moment can turn it into a death by a signal. A program cannot have a seccomp listener of its own. The crate now has a module of `unsafe` calls.
+**Left to try.** An `exit` that is interposed through `LD_PRELOAD`. [A page](../exit-codes.md) has the options, and what cannot be hidden.
 
-**Tests.** `the_host_sees_the_program_exit_with_0_and_its_childs_code_still_reaches_it`, `a_program_whose_main_thread_fails_alone_does_not_live_on` and `limit_the_host_learns_the_exit_code_of_a_programs_child`.
+**Tests.** `known_issue_the_host_does_not_learn_the_programs_exit_code` is expected to fail. `limit_the_host_learns_the_exit_code_of_a_programs_child` shows the limit.

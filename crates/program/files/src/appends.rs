@@ -4,7 +4,7 @@
 //! opened only to append bypasses the cache. The server must then do what the kernel leaves out: it honours
 //! `O_DSYNC`, and has the cached pages dropped that the append outdates.
 
-use crate::calls::{FileSystem, WritePiece};
+use crate::calls::FileSystem;
 use crate::change::FileResult;
 use crate::format::InodeNumber;
 use fuser::{INodeNo, Notifier, OpenAccMode, OpenFlags, ReplyWrite};
@@ -40,7 +40,7 @@ pub(crate) fn asks_for_a_sync(flags: OpenFlags) -> bool {
     has_flag(flags, OFlags::DSYNC)
 }
 
-pub(crate) fn has_flag(flags: OpenFlags, flag: OFlags) -> bool {
+fn has_flag(flags: OpenFlags, flag: OFlags) -> bool {
     flags.0.cast_unsigned() & flag.bits() != 0
 }
 
@@ -74,13 +74,16 @@ impl DirectAppends {
     pub fn write<'a>(
         self: &'a Arc<Self>,
         files: &'a FileSystem,
-        piece: WritePiece,
+        (file, offset): (InodeNumber, u64),
+        data: &[u8],
         is_held: bool,
     ) -> FileResult<impl FnOnce(ReplyWrite) + use<'a>> {
-        let WritePiece { file, offset, data, .. } = piece;
         let former_size = files.attributes(file)?.size;
         self.former_sizes().insert(file, former_size);
-        let written = files.write_piece(piece, is_held);
+        let written = match is_held {
+            true => files.write_held(file, offset, data).map(Some),
+            false => files.write(file, offset, data).map(|()| None),
+        };
         let held = written.inspect_err(|_| _ = self.former_sizes().remove(&file))?;
         let bytes = offset..offset + data.len() as u64;
         Ok(move |reply| {

@@ -13,7 +13,6 @@ use crate::staged_view::StagedView;
 use crate::staging::{CallReturns, CallWrites, CommitPace, Staging};
 use crate::waiting::ChangeNumber;
 use fuser::Errno;
-use std::collections::HashSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::SystemTime;
 use tallyguard_sdk::{Error, KeyRange, Refusal, Volume};
@@ -36,18 +35,6 @@ pub(crate) type ChangeTurn<'a> = MutexGuard<'a, LaunchNotes>;
 pub(crate) struct LaunchNotes {
     /// Damage has kept a truncation from finishing, or has hidden whether one is unfinished.
     pub may_have_stray_blocks: bool,
-    /// The files that have had a write in pieces. A part that such a file ends in is no crash's doing.
-    pub split_here: HashSet<InodeNumber>,
-}
-
-/// What one request of the kernel writes.
-#[derive(Clone, Copy)]
-pub(crate) struct WritePiece<'a> {
-    pub file: InodeNumber,
-    pub offset: u64,
-    pub data: &'a [u8],
-    /// If more of its call is to come, the size that the file had before that call.
-    pub size_before: Option<u64>,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -107,20 +94,10 @@ impl FileSystem {
         self.look().inode(number)
     }
 
-    /// It first takes back any write that a crash has cut short, so no program ever sees that.
     pub fn look_up(&self, place: NamePlace) -> FileResult<(InodeNumber, FileNode)> {
         let look = self.look();
         let number = look.found(place)?.number;
-        let inode = look.inode(number)?;
-        drop(look);
-        if inode.size_before_write.is_none() {
-            return Ok((number, inode));
-        }
-        let mut turn = self.take_turn();
-        let inode = self.attributes(number)?;
-        let size = inode.size_before_write.filter(|_| !turn.split_here.contains(&number));
-        let back = AttributeChanges { size, modified: Some(inode.modified), ..Default::default() };
-        Ok((number, size.map_or(Ok(inode), |_| self.set_in_turn(&mut turn, number, back))?))
+        Ok((number, look.inode(number)?))
     }
 
     /// Without `.` and `..`, in no particular order.
@@ -134,8 +111,7 @@ impl FileSystem {
     }
 
     pub fn write(&self, number: InodeNumber, offset: u64, data: &[u8]) -> FileResult<()> {
-        self.write_piece(WritePiece { file: number, offset, data, size_before: None }, false)
-            .map(drop)
+        self.stage_write(number, offset, data, CallReturns::AtOnce).map(drop)
     }
 
     /// Like [`Self::write`], for a caller that tells the program nothing until the write is saved.
@@ -145,31 +121,22 @@ impl FileSystem {
         offset: u64,
         data: &[u8],
     ) -> FileResult<HeldWrite<'_>> {
-        let piece = WritePiece { file: number, offset, data, size_before: None };
-        Ok(self.write_piece(piece, true)?.expect("it is held"))
+        let change = self.stage_write(number, offset, data, CallReturns::OnceSaved)?;
+        Ok(HeldWrite(&self.staging, change))
     }
 
-    pub(crate) fn write_piece(
+    fn stage_write(
         &self,
-        WritePiece { file, offset, data, size_before }: WritePiece,
-        is_held: bool,
-    ) -> FileResult<Option<HeldWrite<'_>>> {
-        let mut turn = self.take_turn();
-        self.clear_up_to(&turn, file, end_of(offset, data.len() as u64)?)?;
+        number: InodeNumber,
+        offset: u64,
+        data: &[u8],
+        returns: CallReturns,
+    ) -> FileResult<ChangeNumber> {
+        let turn = self.take_turn();
+        self.clear_up_to(&turn, number, end_of(offset, data.len() as u64)?)?;
         let mut call = self.look();
-        call.write(file, offset, data)?;
-        if size_before.is_some() {
-            turn.split_here.insert(file);
-            call.edit(file, |it| it.size_before_write = size_before)?;
-        }
-        let returns = if is_held { CallReturns::OnceSaved } else { CallReturns::AtOnce };
-        let change = self.stage(call, returns)?;
-        Ok(is_held.then(|| HeldWrite(&self.staging, change)))
-    }
-
-    /// For a write that has returned short, so that the program knows how much of it there is.
-    pub(crate) fn keep_part_of_write(&self, file: InodeNumber) -> FileResult<()> {
-        self.change(|call| call.edit(file, |it| it.size_before_write = None).map(drop))
+        call.write(number, offset, data)?;
+        Ok(self.stage(call, returns)?)
     }
 
     pub(crate) fn connection(&self) -> &KernelConnection {
@@ -201,18 +168,10 @@ impl FileSystem {
         number: InodeNumber,
         to: AttributeChanges,
     ) -> FileResult<FileNode> {
-        self.set_in_turn(&mut self.take_turn(), number, to)
-    }
-
-    fn set_in_turn(
-        &self,
-        turn: &mut ChangeTurn,
-        number: InodeNumber,
-        to: AttributeChanges,
-    ) -> FileResult<FileNode> {
+        let mut turn = self.take_turn();
         let former_size = self.attributes(number)?.size;
-        self.clear_up_to(turn, number, end_of(to.size.unwrap_or(0), 0)?)?;
-        let inode = self.step(turn, |call| {
+        self.clear_up_to(&turn, number, end_of(to.size.unwrap_or(0), 0)?)?;
+        let inode = self.step(&turn, |call| {
             to.size.map_or(Ok(()), |size| call.resize(number, size))?;
             call.edit(number, |it| {
                 it.permissions = to.permissions.unwrap_or(it.permissions);
@@ -223,7 +182,7 @@ impl FileSystem {
             })
         })?;
         if inode.size < former_size {
-            self.trim(turn, number)?;
+            self.trim(&mut turn, number)?;
         }
         Ok(inode)
     }
@@ -345,18 +304,7 @@ impl NewFile<'_> {
     fn inode(self, now: SystemTime) -> FileNode {
         let Self { kind, permissions, owner, .. } = self;
         let [accessed, modified, changed] = [now; 3];
-        let (links, size, size_before_write) = (0, 0, None);
-        FileNode {
-            kind,
-            permissions,
-            owner,
-            links,
-            size,
-            accessed,
-            modified,
-            changed,
-            size_before_write,
-        }
+        FileNode { kind, permissions, owner, links: 0, size: 0, accessed, modified, changed }
     }
 }
 

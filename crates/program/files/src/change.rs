@@ -86,8 +86,7 @@ impl<'a> FileCall<'a> {
     }
 
     pub fn inode(&self, number: InodeNumber) -> FileResult<FileNode> {
-        let stored = self.with(&keys::inode(number), |value| value.map(FileNode::decode))?;
-        Ok(stored.ok_or(Errno::ENOENT)?.ok_or_else(malformed)?)
+        Ok(self.get(&keys::inode(number))?.ok_or(Errno::ENOENT)?)
     }
 
     /// Returns the inode as it is afterwards.
@@ -98,10 +97,7 @@ impl<'a> FileCall<'a> {
     ) -> FileResult<FileNode> {
         let mut inode = FileNode { changed: self.now, ..self.inode(number)? };
         edit(&mut inode);
-        match inode.size_before_write {
-            Some(size) => self.put(keys::inode(number), &(inode, size)),
-            None => self.put(keys::inode(number), &inode),
-        }
+        self.put(keys::inode(number), &inode);
         Ok(inode)
     }
 }

@@ -64,12 +64,7 @@ impl FileCall<'_> {
                 block => drop(self.writes.insert(key, block)),
             }
         }
-        self.edit(number, |it| {
-            (it.size, it.modified) = (size.max(end), it.changed);
-            // Going back would now undo this write too.
-            it.size_before_write.take_if(|before| end > *before);
-        })
-        .map(drop)
+        self.edit(number, |it| (it.size, it.modified) = (size.max(end), it.changed)).map(drop)
     }
 
     /// If it shrinks, the caller must trim it before it gives up the turn.
@@ -85,10 +80,7 @@ impl FileCall<'_> {
                 self.writes.insert(key, without_last_zeros(last));
             }
         }
-        self.edit(number, |it| {
-            (it.size, it.modified, it.size_before_write) = (size, it.changed, None)
-        })
-        .map(drop)
+        self.edit(number, |it| (it.size, it.modified) = (size, it.changed)).map(drop)
     }
 
     fn block(&self, key: &[u8]) -> FileResult<Vec<u8>> {

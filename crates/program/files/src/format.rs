@@ -49,9 +49,6 @@ pub struct FileNode {
     pub modified: SystemTime,
     #[serde(with = "nanoseconds")]
     pub changed: SystemTime,
-    /// Set while the file ends in part of a write. It is stored after the rest, and only if it is set.
-    #[serde(skip)]
-    pub(crate) size_before_write: Option<u64>,
 }
 
 /// What a name in a directory leads to.
@@ -66,14 +63,6 @@ pub struct ListedName {
     pub name: Vec<u8>,
     pub number: InodeNumber,
     pub kind: InodeKind,
-}
-
-impl FileNode {
-    pub(crate) fn decode(value: &[u8]) -> Option<Self> {
-        let (inode, rest) = postcard::take_from_bytes::<Self>(value).ok()?;
-        let size_before_write = (!rest.is_empty()).then(|| postcard::from_bytes(rest));
-        Some(Self { size_before_write: size_before_write.transpose().ok()?, ..inode })
-    }
 }
 
 impl InodeKind {

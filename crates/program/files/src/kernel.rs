@@ -3,8 +3,8 @@
 //! Nothing changes behind the kernel's back, so it may cache for as long as it likes. It must not
 //! keep writes, which would lose their order. Locks stay in the kernel.
 
-use crate::appends::{DirectAppends, asks_for_a_sync, has_flag, only_appends};
-use crate::calls::{AttributeChanges, FileSystem, NewFile, Replacing, WritePiece};
+use crate::appends::{DirectAppends, asks_for_a_sync, only_appends};
+use crate::calls::{AttributeChanges, FileSystem, NewFile, Replacing};
 use crate::change::{FileError, FileResult, require};
 use crate::connection::aborted;
 use crate::format::{
@@ -12,11 +12,8 @@ use crate::format::{
 };
 use crate::names::NamePlace;
 use crate::request_turn::RequestTurn;
-use crate::split_writes::{PieceRoute, SplitWrites};
 use crate::sync_habit::SyncHabit;
-use crate::write_call::CallFinder;
 use fuser::*;
-use rustix::fs::OFlags;
 use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::fs::File;
@@ -52,7 +49,6 @@ pub struct FuseServer {
     habit: Mutex<SyncHabit>,
     turn: Arc<RequestTurn>,
     appends: Arc<DirectAppends>,
-    split: SplitWrites,
 }
 
 /// A request to a file system that has ended is never answered. Then the thread waits for its turn to take another.
@@ -71,10 +67,9 @@ macro_rules! answer {
 }
 
 impl FuseServer {
-    pub fn new(files: Arc<FileSystem>, launch: u32, find_call: CallFinder) -> Self {
+    pub fn new(files: Arc<FileSystem>, launch: u32) -> Self {
         let (lookups, listings, next_handle, habit, turn, appends) = Default::default();
-        let split = SplitWrites::new(find_call);
-        Self { files, launch, lookups, listings, next_handle, habit, turn, appends, split }
+        Self { files, launch, lookups, listings, next_handle, habit, turn, appends }
     }
 
     /// The kernel must check permissions, whoever makes the mount.
@@ -388,40 +383,30 @@ impl Filesystem for FuseServer {
 
     fn write(
         &self,
-        request: &Request,
+        _: &Request,
         ino: INodeNo,
         handle: FileHandle,
         offset: u64,
         data: &[u8],
-        origin: WriteFlags,
+        _: WriteFlags,
         flags: OpenFlags,
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        let (file, length) = (ino.0, data.len() as u32);
+        let length = data.len() as u32;
         if self.files.is_crowded() {
             self.turn.pass_on();
         }
-        let route = match has_flag(flags, OFlags::APPEND) {
-            _ if origin.contains(WriteFlags::FUSE_WRITE_CACHE) => PieceRoute::Other,
-            true if handle == APPENDING_HANDLE => PieceRoute::DirectAppend,
-            true => PieceRoute::Other,
-            false => PieceRoute::Placed,
-        };
-        let bytes = offset..offset + u64::from(length);
-        let size_before = self.split.note_piece(&self.files, (request.pid(), route), file, bytes);
-        let piece = size_before.map(|size_before| WritePiece { file, offset, data, size_before });
-        let is_held = locked(&self.habit).note_write(file);
+        let is_held = locked(&self.habit).note_write(ino.0);
         if handle == APPENDING_HANDLE {
             let is_held = is_held || asks_for_a_sync(flags);
-            let staged = piece.and_then(|it| self.appends.write(&self.files, it, is_held));
+            let staged = self.appends.write(&self.files, (ino.0, offset), data, is_held);
             answer!(self, reply, staged, |finish| finish(reply));
+        } else if is_held {
+            let held = self.files.write_held(ino.0, offset, data);
+            answer!(self, reply, held, |it| it.when_saved(move || reply.written(length)));
         } else {
-            let staged = piece.and_then(|it| self.files.write_piece(it, is_held));
-            answer!(self, reply, staged, |held| match held {
-                Some(held) => held.when_saved(move || reply.written(length)),
-                None => reply.written(length),
-            });
+            answer!(self, reply, self.files.write(ino.0, offset, data), |()| reply.written(length));
         }
     }
 
@@ -485,12 +470,7 @@ impl Filesystem for FuseServer {
         reply.statfs(room, room, room, room, room, block, MAX_NAME as u32, block);
     }
 
-    fn fsync(&self, request: &Request, ino: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        if self.split.has_returned_short(request.pid(), ino.0)
-            && let Err(FileError::Ended(why)) = self.files.keep_part_of_write(ino.0)
-        {
-            self.files.end(why);
-        }
+    fn fsync(&self, _: &Request, ino: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
         locked(&self.habit).note_sync(ino.0, self.files.last_change());
         self.sync(reply);
     }

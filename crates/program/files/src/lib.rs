@@ -17,13 +17,11 @@ mod keys;
 mod names;
 mod removals;
 mod request_turn;
-mod split_writes;
 mod staged_view;
 mod staging;
 mod sweeps;
 mod sync_habit;
 mod waiting;
-mod write_call;
 
 pub use acks::{Acks, HeldWrite};
 pub use calls::{AttributeChanges, FileSystem, NewFile, Replacing};
@@ -31,4 +29,3 @@ pub use change::FileError;
 pub use format::{FileNode, FileOwner, InodeKind, InodeNumber, ListedName, OwnerNumber, ROOT};
 pub use kernel::FuseServer;
 pub use staging::CommitPace;
-pub use write_call::{CallFinder, WriteCall};

@@ -21,9 +21,7 @@ impl FileSystem {
         while sweep.can_go_on() {
             self.sweep_on(&self.take_turn(), &mut sweep)?;
         }
-        let mut turn = self.take_turn();
-        turn.split_here.remove(&number);
-        self.step(&turn, |call| {
+        self.change(|call| {
             if sweep.is_done() {
                 for key in [keys::inode, keys::orphan, keys::truncated] {
                     call.delete(key(number));

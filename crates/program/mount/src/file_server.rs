@@ -2,11 +2,9 @@
 
 use crate::orders::{EnclosureOrder, InnerSocket, ProgramStarted};
 use crate::plan::{MountArgs, MountPlan};
-use crate::process_facts::ProcessFacts;
 use serde_json::json;
 use std::fmt::Display;
 use std::fs::File;
-use std::io::ErrorKind::{NotFound, PermissionDenied};
 use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, TcpStream};
 use std::os::fd::OwnedFd;
@@ -15,7 +13,7 @@ use std::time::Duration;
 use tallyguard_channel::ProgramChannel;
 use tallyguard_enclave::channel;
 use tallyguard_enclave::enclosure::Enclosed;
-use tallyguard_files::{CommitPace, FileSystem, FuseServer, WriteCall};
+use tallyguard_files::{CommitPace, FileSystem, FuseServer};
 use tallyguard_gate::{ProgramOutput, ReplyGate};
 use tallyguard_sdk::{Error, SharedPort, Volume, setting};
 use tokio::signal::unix::{SignalKind, signal};
@@ -90,12 +88,11 @@ fn boot() -> Result<FileServer, Error> {
     let files = Arc::new(FileSystem::open(volume.clone(), CommitPace::default())?);
     // If the device were closed before this process ends, the program's calls would fail.
     std::mem::forget(fuse.try_clone()?);
-    let inside = Arc::new(EnclosureLink(Mutex::new(inside)));
-    let link = inside.clone();
-    let server = FuseServer::new(files.clone(), user, Box::new(move |it| link.find_write(it)));
+    let server = FuseServer::new(files.clone(), user);
     std::thread::Builder::new().spawn(move || server.serve(fuse, read_ahead.into()))?;
 
     let output = Arc::new(ProgramOutput::open(files.clone()));
+    let inside = Arc::new(EnclosureLink(Mutex::new(inside)));
     let (channel, link) = (ProgramChannel::new(&volume, "")?, inside.clone());
     let ports = (&plan.ports[..], Box::new(move |port| link.connect(port)) as _);
     let gate = ReplyGate::new(channel, files.acks(), callers, ports, output.clone());
@@ -195,19 +192,6 @@ impl EnclosureLink {
         // The mount now outlasts the program, so the connection never ends but by a fault.
         std::mem::forget(directory);
         Ok(output.into())
-    }
-
-    /// Only the program's own user may look at its calls.
-    fn find_write(&self, thread: u32) -> io::Result<Option<WriteCall>> {
-        let inner = match ProcessFacts::of(thread) {
-            // A `/proc` with `hidepid` keeps even this from other users.
-            Err(why) if matches!(why.kind(), NotFound | PermissionDenied) => None,
-            facts => facts?.last("NSpid"),
-        };
-        let Some(inner) = inner else { return Ok(None) };
-        let socket = self.socket();
-        channel::send(&*socket, &EnclosureOrder::FindWrite(inner), &[])?;
-        channel::receive(&*socket).map(|(call, [])| call)
     }
 
     fn connect(&self, port: u16) -> io::Result<TcpStream> {

@@ -3,16 +3,13 @@
 //! One image has two [parts](tallyguard_enclave::enclosure::LaunchPart). The *file server* is the
 //! enclave: it owns the volume, serves its files and keeps the gate. The enclosure's *first process*
 //! unpacks the program's root, starts the program, and holds no key. When either ends, so does the launch.
+#![forbid(unsafe_code)]
 
-mod exit_codes;
 mod file_server;
 mod filter;
 mod first_process;
 mod orders;
 mod plan;
-mod process_facts;
-#[allow(unsafe_code)]
-mod sys;
 mod unpacking;
 
 pub use file_server::AWAIT_READER;

@@ -11,8 +11,6 @@ pub enum EnclosureOrder {
     LendSocket,
     Terminate,
     Interrupt,
-    /// Of the thread with this id in the enclosure. It is answered by an optional [`tallyguard_files::WriteCall`].
-    FindWrite(u32),
 }
 
 /// Comes with the reading end of the program's output, which ends once the whole enclosure has, and with

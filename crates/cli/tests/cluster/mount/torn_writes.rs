@@ -59,42 +59,75 @@ fn the_guides_redis_keeps_the_writes_after_a_torn_transaction() {
     assert_eq!(after_a_torn_transaction(&mesh, script.to_str().unwrap(), &[]), "2\n0\n");
 }
 
+const BARE_REDIS: [&str; 6] = ["--appendonly", "yes", "--appendfsync", "always", "--save", ""];
+
+/// A mesh whose volume has only the first piece of Redis's last write. None if the pauses were too short for that.
+fn after_a_cut(is_rewritten: bool, length: usize, pause: Duration) -> Option<Dev> {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let (mut launch, port) = launch(&mesh, "redis-server", &BARE_REDIS);
+    if is_rewritten {
+        ask(&port, "bgrewriteaof");
+        let is_done = || ask(&port, "info persistence").contains("aof_rewrite_in_progress:0");
+        eventually("the rewrite has ended", || is_done().then_some(()));
+    }
+    // The file server then holds the next piece until its ack.
+    ask(&port, &"set attempts 1\n".repeat(4));
+    let mut client = TcpStream::connect(port.address).unwrap();
+    let value = format!("*3\r\n$3\r\nset\r\n$4\r\nlong\r\n${length}\r\n{}", "x".repeat(length));
+    client.write_all(format!("multi\r\nincr half\r\n{value}\r\n").as_bytes()).unwrap();
+    client.read_exact(&mut [0; "+OK\r\n+QUEUED\r\n+QUEUED\r\n".len()]).unwrap();
+
+    let nodes = [0, 1, 2].map(|node| mesh.node_pid(node));
+    nodes.into_iter().for_each(freeze);
+    client.write_all(b"exec\r\n").unwrap();
+    sleep(pause);
+    freeze(launch.pid());
+    nodes.into_iter().for_each(|node| signal(node, Signal::CONT));
+    sleep(2 * pause);
+    signal(launch.pid(), Signal::KILL);
+    launch.finish();
+
+    let end = "tail --quiet --bytes=10 appendonlydir/*.incr.aof";
+    let end = run(&mut shell_on(&mesh, &mesh.scratch("disk"), &["tail"], end)).ok().stderr;
+    end.contains("xxxxxxxxxx").then_some(mesh)
+}
+
 /// The log that a rewrite begins is not opened to append, so the kernel splits even a short write to it.
 #[test]
-fn redis_by_itself_keeps_its_writes_though_the_host_saves_only_the_first_piece_of_one() {
-    if !can_mount_with(&TOOLS) {
+#[should_panic(expected = "Redis has lost a write")]
+fn known_issue_redis_by_itself_keeps_its_writes_though_only_a_piece_of_one_is_saved() {
+    let redis_7_0 = "\"$(redis-server --version | grep -q v=7.0 && echo redis-server)\"";
+    let can_try = can_mount_with(&[&TOOLS[..], &[redis_7_0]].concat());
+    assert!(can_try, "untried, so it may be that Redis has lost a write");
+    let last = [(false, 3_000_000), (true, 6000)].map(|(is_rewritten, length)| {
+        let pauses = [250, 500, 1000, 2000, 4000].map(Duration::from_millis);
+        let mesh = pauses.into_iter().find_map(|pause| after_a_cut(is_rewritten, length, pause));
+        let mesh = mesh.expect("no piece was saved alone");
+        assert_eq!(answers(&mesh, "redis-server", &BARE_REDIS, "incr attempts"), "2\n");
+        answers(&mesh, "redis-server", &BARE_REDIS, "get attempts\nexists half long")
+    });
+    assert_eq!(last, ["2\n0\n"; 2], "Redis has lost a write");
+}
+
+#[test]
+fn the_part_that_a_killed_writer_has_left_is_still_there_at_the_next_launch() {
+    if !can_mount_with(&["perl"]) {
         return;
     }
-    let args = ["--appendonly", "yes", "--appendfsync", "always", "--save", ""];
-    for (is_rewritten, length) in [(false, 3_000_000), (true, 6000)] {
-        let mesh = Dev::start(&["--nodes=3"]);
-        let (mut launch, port) = launch(&mesh, "redis-server", &args);
-        if is_rewritten {
-            ask(&port, "bgrewriteaof");
-            let is_done = || ask(&port, "info persistence").contains("aof_rewrite_in_progress:0");
-            eventually("the rewrite has ended", || is_done().then_some(()));
-        }
-        // The file server then holds the next piece until its ack.
-        ask(&port, &"set attempts 1\n".repeat(4));
-        let mut client = TcpStream::connect(port.address).unwrap();
-        let value = format!("*3\r\n$3\r\nset\r\n$4\r\nlong\r\n${length}\r\n{}", "x".repeat(length));
-        client.write_all(format!("multi\r\nincr half\r\n{value}\r\n").as_bytes()).unwrap();
-        client.read_exact(&mut [0; "+OK\r\n+QUEUED\r\n+QUEUED\r\n".len()]).unwrap();
-
-        let nodes = [0, 1, 2].map(|node| mesh.node_pid(node));
-        nodes.into_iter().for_each(freeze);
-        client.write_all(b"exec\r\n").unwrap();
-        sleep(Duration::from_millis(200));
-        freeze(launch.pid());
-        nodes.into_iter().for_each(|node| signal(node, Signal::CONT));
-        sleep(Duration::from_millis(500));
-        signal(launch.pid(), Signal::KILL);
-        launch.finish();
-
-        assert_eq!(answers(&mesh, "redis-server", &args, "incr attempts"), "2\n");
-        let last = answers(&mesh, "redis-server", &args, "get attempts\nexists half long");
-        assert!(["2\n0\n", "2\n2\n"].contains(&&*last), "{last}");
-    }
+    let mesh = Dev::start(&["--nodes=3"]);
+    let size_after = |script: &str| {
+        let script = format!("{script}; stat -c 'size=%s=' spool");
+        let mut shell = shell_on(&mesh, &mesh.scratch("disk"), &["perl", "stat"], &script);
+        let said = run(&mut shell).ok().stderr;
+        let size = said.rsplit_once("size=").and_then(|it| it.1.split_once('='));
+        size.expect(&said).0.parse::<u64>().unwrap()
+    };
+    let shown = size_after(
+        r#"perl -e 'open F, ">>spool"; $child = fork or exit !syswrite F, "x" x 3e8;
+            select undef, undef, undef, 0.001 until -s F > 2e6; kill 9, $child; wait'"#,
+    );
+    assert!((2_000_000..300_000_000).contains(&shown), "the write was not cut: {shown}");
+    assert_eq!(size_after(":"), shown);
 }
 
 #[test]
@@ -118,4 +151,14 @@ fn a_write_that_has_returned_short_keeps_its_part() {
     ));
     let sizes = shell("stat -c '%n %s' faulted limited");
     assert!(sizes.contains("faulted 2097152\nlimited 2097152\n"), "{sizes}");
+}
+
+#[test]
+fn limit_redis_by_itself_loses_the_writes_after_a_torn_transaction() {
+    let redis_7_0 = "$(redis-server --version | grep -q v=7.0 && echo redis-server)";
+    if !can_mount_with(&[&TOOLS[..], &[&format!("\"{redis_7_0}\"")]].concat()) {
+        return;
+    }
+    let mesh = Dev::start(&["--nodes=3"]);
+    assert_eq!(after_a_torn_transaction(&mesh, "redis-server", &BARE_REDIS), "1\n0\n");
 }

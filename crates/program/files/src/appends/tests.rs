@@ -1,6 +1,6 @@
 //! Appends through a real mount.
 
-use crate::{CommitPace, FileSystem, FuseServer, WriteCall};
+use crate::{CommitPace, FileSystem, FuseServer};
 use rustix::fs::OFlags;
 use std::fs::{self, File};
 use std::io::Write;
@@ -17,9 +17,7 @@ fn with_a_mount(test: impl FnOnce(&Path, &FileSystem, &Volume)) {
     let pace = CommitPace { interval: Duration::from_secs(3600), ..CommitPace::default() };
     let files = Arc::new(FileSystem::open(volume.pipelined().clone(), pace).unwrap());
     let folder = tempfile::tempdir().unwrap();
-    let _mounted = match FuseServer::new(files.clone(), 0, Box::new(WriteCall::of))
-        .mount(folder.path())
-    {
+    let _mounted = match FuseServer::new(files.clone(), 0).mount(folder.path()) {
         Ok(session) => session.spawn().unwrap(),
         Err(why) => return writeln!(std::io::stderr(), "SKIPPED: cannot mount: {why}").unwrap(),
     };

@@ -115,6 +115,20 @@ fn a_damaged_file_can_be_removed_by_its_launch_or_by_the_next() {
 }
 
 #[test]
+fn a_damaged_file_can_be_looked_up_whatever_follows_its_inode() {
+    let site = site_with_damage_at(&block_of_log(1));
+    let (volume, key) = (open(&site, 1 << 30).0, [&b"fs/i"[..], &LOG.to_be_bytes()].concat());
+    // A lookup once truncated the file to this size, 5,000, and so read the damaged block.
+    let inode = [&volume.get(&key).unwrap().unwrap()[..], &[0x88, 0x27]].concat();
+    volume.put(&key, inode).unwrap();
+
+    let files = boot(&site);
+    assert_eq!(files.look_up((ROOT, b"log")).unwrap().1.size, BLOCKS * BLOCK);
+    files.remove_file((ROOT, b"log")).unwrap();
+    assert_keys_are_readable(&files);
+}
+
+#[test]
 fn a_damaged_file_can_be_emptied_and_none_of_it_comes_back() {
     let site = site_with_damage_at(&block_of_log(0));
     let files = boot(&site);

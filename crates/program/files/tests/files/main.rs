@@ -4,7 +4,6 @@ mod acks;
 mod crashes;
 mod damage;
 mod large_files;
-mod split_writes;
 mod stored_format;
 
 use tallyguard_files::{CommitPace, FileOwner, FileSystem, InodeKind, InodeNumber, NewFile, ROOT};
