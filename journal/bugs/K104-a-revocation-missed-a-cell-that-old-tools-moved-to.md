@@ -27,8 +27,8 @@ Found by: the model of many cells, and then the tester of the operator's tools
 
 ## A recovery asks the other cells
 
-From 0.8, each new plan asks every other cell for a signed review. It exits 2 if one enforces a revocation or a floor that the plan lacks, and that the directory does not have on file for that cell.
-What is on file there was given from this directory, which so knows whether it was for all cells. The error lists the orders, which are pending for the plan once they are given.
+From 0.8, each new plan asks every other cell for a signed review. It exits 2 if one enforces a revocation or a floor that the plan lacks, and that the directory has [no note of giving](Z611-a-plan-passed-over-a-recovered-cells-revocation.md) to another cell.
+A directory that gave it knows whether it was for all cells. The error lists the orders, which are pending for the plan once they are given.
 
 | Other way | Why not |
 |---|---|

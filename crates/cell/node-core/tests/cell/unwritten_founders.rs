@@ -130,3 +130,13 @@ fn a_founder_that_dies_after_the_activation_is_never_vacated() {
     assert_eq!(cell.leader(), Some(first));
     assert!(voters(&cell).contains(&others[0]));
 }
+
+#[test]
+#[should_panic = "NotLeader"]
+fn known_issue_a_cell_is_activated_though_its_leader_cannot_hear_one_founder() {
+    let (mut cell, others) = opening(3);
+    let first = cell.charter().body.bootstrap_node;
+    let link = (cell.node(others[0]).seat, cell.node(first).seat);
+    cell.held.insert(link, Default::default());
+    activate(&mut cell);
+}

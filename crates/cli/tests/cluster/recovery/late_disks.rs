@@ -287,14 +287,30 @@ fn limit_accepted_damage_loses_the_writes_on_a_disk_that_stays_away() {
     mesh.kv("a", &mesh.scratch("a")).refused("mesh_behind", 5);
 }
 
+fn checkpoints(dir: &Path) -> Vec<std::ffi::OsString> {
+    let paths = fs::read_dir(dir).unwrap().map(|it| it.unwrap().path());
+    let paths = paths.filter(|it| it.extension().is_some_and(|it| it == "checkpoint"));
+    Vec::from_iter(paths.map(|it| it.file_name().unwrap().to_owned()))
+}
+
+/// Gives seat 2 the logs in `aside`, and stops its node once that has deleted what it will.
+fn bring_back(mesh: &Local, aside: &Path) {
+    // The launch that this one replaces is deleted by the same chore, so that has then been done.
+    mesh.healthy();
+    mesh.nodes()[2].kill();
+    let replaced = checkpoints(&mesh.disk(2));
+    clone_node_disk(aside, &mesh.disk(2));
+    mesh.nodes()[2].start().unwrap();
+    mesh.healthy();
+    eventually("the launch before is deleted", || {
+        checkpoints(&mesh.disk(2)).iter().all(|it| !replaced.contains(it)).then_some(())
+    });
+    mesh.nodes()[2].kill();
+}
+
 #[test]
 fn the_node_of_a_disk_that_stayed_away_keeps_its_log_as_evidence() {
     let (mesh, _, aside) = with_a_disk_aside();
-    let checkpoints = |dir: &Path| {
-        let paths = fs::read_dir(dir).unwrap().map(|it| it.unwrap().path());
-        let paths = paths.filter(|it| it.extension().is_some_and(|it| it == "checkpoint"));
-        Vec::from_iter(paths.map(|it| it.file_name().unwrap().to_owned()))
-    };
     let (read, unread) = (checkpoints(&mesh.disk(0)), checkpoints(&aside));
     open_without_the_writes(&mesh);
     mesh.finish([1, 3]);
@@ -302,16 +318,21 @@ fn the_node_of_a_disk_that_stayed_away_keeps_its_log_as_evidence() {
         checkpoints(&mesh.disk(0)).iter().all(|it| !read.contains(it)).then_some(())
     });
 
-    // The launch that this one replaces is deleted by the same chore, so that has then been done.
-    mesh.healthy();
-    mesh.nodes()[2].kill();
-    let replaced = checkpoints(&mesh.disk(2));
-    clone_node_disk(&aside, &mesh.disk(2));
-    mesh.nodes()[2].start().unwrap();
-    mesh.healthy();
-    eventually("the launch before is deleted", || {
-        checkpoints(&mesh.disk(2)).iter().all(|it| !replaced.contains(it)).then_some(())
-    });
-    mesh.nodes()[2].kill();
+    bring_back(&mesh, &aside);
     assert!(unread.iter().all(|it| mesh.disk(2).join(it).exists()), "{unread:?}");
+}
+
+#[test]
+#[should_panic = "the evidence is gone"]
+fn known_issue_a_log_that_no_plan_has_read_outlasts_the_next_recovery() {
+    let (mesh, _, aside) = with_a_disk_aside();
+    let unread = checkpoints(&aside);
+    open_without_the_writes(&mesh);
+    mesh.finish([1, 3]);
+    mesh.healthy();
+    mesh.cut_power();
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+    bring_back(&mesh, &aside);
+    assert!(unread.iter().all(|it| mesh.disk(2).join(it).exists()), "the evidence is gone");
 }

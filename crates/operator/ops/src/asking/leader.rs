@@ -3,6 +3,7 @@
 use crate::asking::inquiry::AnySeat;
 use crate::asking::seat_line::SeatLine;
 use crate::asking::status;
+use crate::asking::status::IF_A_FOUNDER_IS_UNHEARD;
 use crate::cell::Cell;
 use crate::records::unanswered::OrderHistory;
 use crate::waiting::retry;
@@ -230,7 +231,9 @@ impl Leader {
         };
         // A receipt does not name the key, so any refusal may have been given to a retired one.
         let receipt = self.receipt(&request, subject, |_| false, self.timeout);
-        receipt.context("no receipt came, so the order may yet take effect")
+        receipt.with_context(|| {
+            format!("no receipt came, so the order may yet take effect. {IF_A_FOUNDER_IS_UNHEARD}")
+        })
     }
 
     /// The cell's verified receipt for `subject`. Without one, the error is always `Unavailable`,

@@ -14,19 +14,44 @@ pub const ANSWER: &[u8] = b"tallyguard parked!";
 const ATTEMPTS: u32 = 3;
 
 pub(super) fn is_shown_at(address: SocketAddr, timeout: Duration) -> io::Result<bool> {
-    let socket = match address {
-        SocketAddr::V4(_) => UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?,
-        SocketAddr::V6(_) => UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0))?,
+    let bind = || match address {
+        SocketAddr::V4(_) => UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)),
+        SocketAddr::V6(_) => UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)),
     };
-    socket.connect(address)?;
-    socket.set_read_timeout(Some(timeout / ATTEMPTS))?;
+    // Only a connected socket hears of a refusal. Only the other hears a keeper that listens on all
+    // its machine's addresses, and answers from another one.
+    let (connected, open) = (bind()?, bind()?);
+    connected.connect(address)?;
+    connected.set_read_timeout(Some(timeout / ATTEMPTS))?;
+    open.set_nonblocking(true)?;
     let mut reply = [0; 2 * ANSWER.len()];
     for _ in 0..ATTEMPTS {
-        socket.send(QUESTION)?;
-        match socket.recv(&mut reply) {
-            Err(why) if why.kind() == io::ErrorKind::WouldBlock => {}
-            length => return Ok(reply[..length?] == *ANSWER),
+        connected.send(QUESTION)?;
+        open.send_to(QUESTION, address)?;
+        for socket in [&connected, &open] {
+            match socket.recv(&mut reply) {
+                Err(why) if why.kind() == io::ErrorKind::WouldBlock => {}
+                length => return Ok(reply[..length?] == *ANSWER),
+            }
         }
     }
     Ok(false)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_keeper_may_answer_from_another_of_its_addresses() {
+        let asked = UdpSocket::bind("127.0.0.2:0").unwrap();
+        let (address, other) =
+            (asked.local_addr().unwrap(), UdpSocket::bind("127.0.0.1:0").unwrap());
+        std::thread::spawn(move || {
+            while let Ok((_, asker)) = asked.recv_from(&mut [0; QUESTION.len()]) {
+                other.send_to(ANSWER, asker).unwrap();
+            }
+        });
+        assert!(is_shown_at(address, Duration::from_secs(9)).unwrap());
+    }
 }

@@ -80,6 +80,13 @@ impl FloorHistory {
         self.0.values().any(|note| note.cell == *cell && note.event == FloorEvent::Enforced)
     }
 
+    pub fn was_given_to_any_but(&self, cell: &Name) -> bool {
+        self.0.values().any(|note| {
+            note.cell != *cell
+                && matches!(note.event, FloorEvent::Given | FloorEvent::Submitted(..))
+        })
+    }
+
     /// The cells in which it was withdrawn, and has not since been asked for or enforced by `wanted_by`.
     /// If that has an order of its own, the withdrawal's cell will do too. For a new cell, any will.
     pub fn withdrawn_in(&self, wanted_by: Option<&Name>) -> Vec<&Name> {

@@ -521,3 +521,32 @@ fn so_it_does_for_a_floor_until_the_operator_says_that_the_cells_differ() {
     // The directory that gave the order knows whom it was for.
     operator.shell(&format!("{plan} {OLD} --other-cells-differ; {plan}"));
 }
+
+fn recover_second(operator: &mut Rehearsal, mesh: &str) {
+    operator.shell(&format!(
+        "for n in 11 12 13; do stop node-$n node; stop node-$n keeper; done
+        for n in 11 12 13; do start node-$n node --start recover; done
+        tallyguard recover plan --cell second --mesh {mesh}
+        roots_sign {mesh}/cells/second/proposal.json
+        tallyguard recover apply --cell second --mesh {mesh} || test $? = 6
+        roots_sign {mesh}/cells/second/confirmation.json
+        tallyguard recover apply --cell second --mesh {mesh}"
+    ));
+}
+
+fn plan_after_second_is_recovered_from(mesh: &str) {
+    let mut operator = with_old_logs_and_an_old_directory("revoke-machine host-2");
+    recover_second(&mut operator, mesh);
+    let plan = format!("tallyguard recover plan --cell main {LAPTOP}");
+    fails(&mut operator, &plan, 2, "revoke-machine host-2 --cell main");
+}
+
+#[test]
+fn so_it_does_if_the_directory_learned_of_it_only_by_recovering_that_cell() {
+    plan_after_second_is_recovered_from("old");
+}
+
+#[test]
+fn so_it_does_if_that_cell_has_since_been_recovered_from_another_directory() {
+    plan_after_second_is_recovered_from("mesh");
+}

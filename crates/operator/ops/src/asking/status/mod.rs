@@ -11,7 +11,8 @@ mod unproved;
 
 pub use node_report::NodeReport;
 pub use survey::DEFAULT_TIMEOUT;
-pub(crate) use survey::{signed_review, why_silent};
+pub(crate) use survey::{latest_review, why_silent};
+pub(crate) use unproved::IF_A_FOUNDER_IS_UNHEARD;
 
 use crate::asking::gateway_word;
 use crate::cell::Cell;

@@ -17,6 +17,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 use tallyguard_control::admin_client::AdminError;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest, Review};
+use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::{CellId, Hash};
 use tallyguard_protocol::status::{CellView, Condition, SeatState};
@@ -90,13 +91,11 @@ fn prove(
     timeout: Duration,
     is_wanted: impl Fn() -> bool,
 ) -> Option<CellId> {
-    let (nonce, lineage) = (Hash::random(), charter.body.rules.lineage());
+    let nonce = Hash::random();
     let signer = |reply: &AdminReply| {
         let AdminReply::Inspection(answer) = reply else { return None };
         let (signer, seen) = answer.verify(&cell.authority).ok()?;
-        // Nodes that a recovery left behind may still answer, and so may a thief of their secret.
-        let is_replaced = charter.predecessors().contains(&signer.id());
-        (seen.nonce == nonce && signer.lineage == lineage && !is_replaced).then(|| signer.id())
+        (seen.nonce == nonce && is_or_follows(signer, charter)).then(|| signer.id())
     };
     let (mut seats, started) = (AnySeat::new(lines.to_vec()), Instant::now());
     loop {
@@ -122,11 +121,25 @@ pub(super) fn live_volumes(cell: &Cell, id: CellId) -> Option<u64> {
 }
 
 pub(crate) fn signed_review(cell: &Cell, id: CellId) -> Option<Review> {
+    review_signed_by(cell, |signer| signer.id() == id)
+}
+
+/// By whichever identity has come after `charter`, if that is out of date.
+pub(crate) fn latest_review(cell: &Cell, charter: &Charter) -> Option<Review> {
+    review_signed_by(cell, |signer| is_or_follows(signer, charter))
+}
+
+/// Nodes that a recovery left behind may still answer, and so may a thief of their secret.
+fn is_or_follows(signer: &CellCertificate, charter: &Charter) -> bool {
+    signer.lineage == charter.body.rules.lineage() && !charter.predecessors().contains(&signer.id())
+}
+
+fn review_signed_by(cell: &Cell, counts: impl Fn(&CellCertificate) -> bool) -> Option<Review> {
     let nonce = Hash::random();
     let review = |reply: &AdminReply| {
         let AdminReply::Review(signed) = reply else { return None };
         let (signer, review) = signed.verify(&cell.authority).ok()?;
-        (signer.id() == id && review.nonce == nonce).then(|| review.clone())
+        (counts(signer) && review.nonce == nonce).then(|| review.clone())
     };
     let mut seats = AnySeat::new(cell.seats.iter().map(SeatLine::open).collect());
     seats.ask(&AdminRequest::Review { nonce }, SLOW_LINK, || true, review).ok()

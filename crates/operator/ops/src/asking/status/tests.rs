@@ -344,3 +344,9 @@ fn a_restarted_minority_calls_for_no_recovery_though_the_rest_refuse_the_connect
     }
     assert_eq!(with_restarted(4).condition, Condition::MajorityRestarted);
 }
+
+#[test]
+fn a_cell_that_awaits_its_activation_says_what_ends_the_wait_for_an_unheard_founder() {
+    let cell = unproved([0, 1, 2].map(|seat| blank(seat, Condition::AwaitingActivation)), 0);
+    assert!(cell.reason.contains("mend it, or stop the node of that one founder"), "{cell:?}");
+}

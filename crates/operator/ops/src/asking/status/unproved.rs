@@ -47,6 +47,11 @@ pub(super) enum SeatReport {
 
 use SeatReport::*;
 
+/// No time ends that wait, and the leader answers an activation as if it did not lead.
+pub(crate) const IF_A_FOUNDER_IS_UNHEARD: &str = "The leader also refuses the activation for as long \
+    as it cannot hear a founder that the others hear. If `tallyguard status` notes such a link, \
+    mend it, or stop the node of that one founder";
+
 impl SeatReport {
     pub fn of(probe: &Probe) -> Self {
         let node = match probe {
@@ -233,7 +238,8 @@ impl SeatReports {
         let proviso = format!("if the config's seats {listed:?} are all that the cell has");
         let finding = match (self.verdict(), condition) {
             (CellVerdict::Closed, _) => format!("{proviso}, {condition}"),
-            (_, Condition::AwaitingActivation | Condition::DisksStalled) => condition.to_string(),
+            (_, Condition::AwaitingActivation) => format!("{condition}. {IF_A_FOUNDER_IS_UNHEARD}"),
+            (_, Condition::DisksStalled) => condition.to_string(),
             (_, Condition::NoMajority) if !self.parked_without_a_node.is_empty() => format!(
                 "no majority has signed an answer, and seats {:?} are parked with no node running. \
                  It may resume, so start their nodes, and stop no node or keeper",
