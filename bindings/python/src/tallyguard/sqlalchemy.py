@@ -139,6 +139,8 @@ _put_failures_in_doubt(SessionTransaction, "rollback")
 _put_failures_in_doubt(Transaction, "rollback")
 _put_failures_in_doubt(Session, "close")
 _put_failures_in_doubt(Connection, "close")
+# What a `handle_error` hook raises takes the place of any statement's or commit's error.
+_put_failures_in_doubt(Connection, "_handle_dbapi_exception")
 
 
 @event.listens_for(Pool, "checkout")
