@@ -28,7 +28,9 @@ def lost_writes(record: Record, volume: str, loss: Event) -> list[Call]:
         if it[KIND] == "w"
         and it[OUTCOME] == "ok"
         and any(tag for _, tag in it[PAIRS])
-        and loss.get("copied", NEVER) < it[SENT] < loss.get("to", 0)
+        and loss.get("copied", NEVER) < it[SENT]
+        # The successor acks a write that waited through the outage, and has not lost it.
+        and (it[ANSWERED] or NEVER) < loss.get("to", 0)
     ]
 
 

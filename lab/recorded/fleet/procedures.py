@@ -2,17 +2,25 @@
 
 import asyncio
 import re
+import signal
 from asyncio import sleep
 from collections.abc import Awaitable, Callable
 
 from fleet.faults import fault
 from fleet.machines import cells
 from fleet.mesh import publish, roots_sign
-from fleet.run import now, rng, say, span, tg
+from fleet.run import now, rng, say, send, span, tg, volumes
 
 
 async def short_of_copies() -> str | None:
     _, said = await tg("volume", "copies", "--fewer-than", 3, "--timeout", 5, check=None)
+    # As the runbook says after a disk was lost.
+    unhealed = re.findall(r"^(\S+) .*launch it again", said, re.M)
+    owners = [owner for it in volumes if it.name in unhealed and (owner := it.owner())]
+    for owner in owners:
+        owner.doom()
+        send([owner.process.pid], signal.SIGTERM)
+    await sleep(3 * bool(owners))
     return None if re.search(r"^0 of", said, re.M) else said
 
 
