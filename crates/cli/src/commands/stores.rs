@@ -15,7 +15,7 @@ use tallyguard_ops::stores::signing::{GroupLoads, capacity_of};
 use tallyguard_ops::stores::survey::StoreSurvey;
 use tallyguard_ops::stores::{outdated, stopping};
 use tallyguard_ops::waiting::retry;
-use tallyguard_ops::{MeshDir, invalid};
+use tallyguard_ops::{MeshDir, invalid, unavailable};
 use tallyguard_protocol::group::StoreGroup;
 
 /// Plan which hosts keep volumes' copies, and check whether a host may be stopped.
@@ -69,7 +69,8 @@ pub fn run(args: Args, output: OutputMode) -> Result<()> {
 }
 
 fn plan(mesh: &MeshDir, timeout: Duration, output: OutputMode) -> Result<()> {
-    let Replanning { plan, added, replaced, stuck, free } = planner::replan(mesh, timeout)?;
+    let Replanning { plan, added, replaced, stuck, free, unconfirmed } =
+        planner::replan(mesh, timeout)?;
     if plan.current().next().is_none() {
         return Err(invalid!(
             "a group needs a [[host]] in each of three zones, and the config lacks them"
@@ -116,7 +117,15 @@ fn plan(mesh: &MeshDir, timeout: Duration, output: OutputMode) -> Result<()> {
     };
     let groups = Vec::from_iter(plan.current().map(group));
     let report = json!({"groups": groups, "added": added, "replaced": replaced, "free": free, "outdated": outdated});
-    Ok(output.print(&report, lines.join("\n"))?)
+    output.print(&report, lines.join("\n"))?;
+    match &unconfirmed[..] {
+        [] => Ok(()),
+        [first, ..] => Err(unavailable!(
+            "a group was left as it is, since the cell or the stores of two zones did not confirm which \
+             group keeps {} of its volumes, such as {first:?}; plan again once they answer",
+            unconfirmed.len()
+        )),
+    }
 }
 
 fn list_outdated(mesh: &MeshDir, timeout: Duration, output: OutputMode) -> Result<()> {

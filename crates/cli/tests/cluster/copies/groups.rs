@@ -20,9 +20,13 @@ pub fn homes(mesh: &Mesh) -> [String; 3] {
     serde_json::from_value(json_of(mesh, "volume homes ledger")["homes"].take()).unwrap()
 }
 
-pub fn drain(mesh: &Mesh, host: &str) -> Value {
+fn mark_as_draining(mesh: &Mesh, host: &str) {
     let line = format!("machine = \"{host}\"");
     edit_config(mesh, |text| text.replace(&line, &format!("{line}\ndraining = true")));
+}
+
+pub fn drain(mesh: &Mesh, host: &str) -> Value {
+    mark_as_draining(mesh, host);
     json_of(mesh, "stores plan")
 }
 
@@ -48,6 +52,27 @@ fn a_second_zone_is_not_drained_until_a_volume_that_was_never_written_has_left_t
     assert_eq!(outdated(&mesh), json!([]));
     assert_eq!(json_of(&mesh, "stores plan")["replaced"], json!([[2, 3]]));
     Program::start(&mut launch(&mesh, "first", &east)).refused("version_too_low", 5);
+}
+
+#[test]
+fn a_plan_fails_if_silent_stores_keep_it_from_replacing_a_group() {
+    let mesh = with_hosts(6);
+    sign_as(&mesh, "first", "--space 1GiB");
+    let [east, west, north] = homes(&mesh);
+    drain(&mesh, &east);
+    sign_as(&mesh, "second", "");
+    let mut owner = Program::start(&mut launch(&mesh, "second", &north)).booted();
+    owner.put("key", "value");
+    await_copies(&mesh, "ledger", 3);
+    assert_eq!(owner.finish(), Some(0));
+
+    mesh.local.hosts().iter().for_each(|host| host.kill());
+    mark_as_draining(&mesh, &west);
+    run(&mut mesh.command(&["stores", "plan", "--timeout=2"]))
+        .fails(3, "plan again once they answer");
+    mesh.local.hosts().iter().for_each(|host| host.start().unwrap());
+    await_copies(&mesh, "ledger", 3);
+    assert_eq!(json_of(&mesh, "stores plan")["replaced"], json!([[2, 3]]));
 }
 
 #[test]

@@ -4,6 +4,7 @@
 //! time, so the new store always has two old ones to copy from. It does not change again until every head names
 //! it, so no manifest that can still claim a volume has dropped hosts in two zones.
 
+use super::counting::{CopyCount, CopyLack, CountedHead, CountedStore, NamedGroup};
 use super::hosts::{StoreHost, StoreHosts};
 use super::outdated;
 use super::plan::StorePlan;
@@ -31,6 +32,8 @@ pub struct Replanning {
     pub stuck: Vec<(u32, String)>,
     /// The hosts in no group. They take the places of those that leave.
     pub free: Vec<PublicKey>,
+    /// The volumes that hold up a group only because too few stores said which group keeps them.
+    pub unconfirmed: Vec<String>,
 }
 
 /// Brings the plan up to date with the config's hosts.
@@ -47,9 +50,11 @@ pub fn replan(mesh: &MeshDir, timeout: Duration) -> Result<Replanning> {
         plan.current().filter(|it| !GroupZones::of(it, &listed).unsound(&staying).is_empty());
     let mut laggards = GroupLaggards::from_iter(changing.map(|group| (group.number, 0)));
     let survey = StoreSurvey { mesh, plan, timeout };
+    let mut unconfirmed = Vec::new();
     for count in outdated::of_groups(survey, |group| laggards.contains_key(&group.number))? {
         let signed = count.volume.copies.group;
         *laggards.entry(plan.latest(signed)?.number).or_default() += 1;
+        unconfirmed.extend(is_unconfirmed(&count).then(|| count.volume.name.to_string()));
     }
     // The register's lock, so that no volume is signed for a group while it is being replaced.
     Register::update(&mesh.path, |register| {
@@ -60,8 +65,19 @@ pub fn replan(mesh: &MeshDir, timeout: Duration) -> Result<Replanning> {
             outcome.plan.all().try_for_each(StoreGroup::check)?;
             outcome.plan.save(&mesh.path)?;
         }
-        Ok(outcome)
+        Ok(Replanning { unconfirmed, ..outcome })
     })
+}
+
+fn is_unconfirmed(count: &CopyCount) -> bool {
+    let is_silent = |it: &CountedStore| matches!(it.lacks, Some(CopyLack::Down(_)));
+    match count.head {
+        CountedHead::Unread(_) => true,
+        CountedHead::Live { .. } => {
+            count.named == NamedGroup::Unknown && count.stores.iter().any(is_silent)
+        }
+        _ => false,
+    }
 }
 
 /// For each group that should change, how many of its volumes an earlier group could still claim.
