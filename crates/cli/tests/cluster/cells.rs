@@ -9,6 +9,8 @@ use serde_json::Value;
 use std::process::Command;
 use tallyguard_control::admin_client::ask;
 use tallyguard_dev::{CellPlan, LocalNode};
+use tallyguard_ops::files::keys;
+use tallyguard_ops::manifests::{self, Hints, Release};
 use tallyguard_ops::records::register::Register;
 use tallyguard_protocol::admin::AdminRequest;
 
@@ -43,6 +45,24 @@ impl TwoCells {
             .args(new.then_some("--new"))
             .args(["--image", BINARY, "--", "enclave", "kv"]))
         .ok();
+    }
+
+    /// Signs `kv` as a lone cell's operator may, with no `--new`, so that only a boot creates each record.
+    fn sign_ahead(&self, volumes: &[&str], cell: &str, key: &str) {
+        std::fs::write(self.mesh.scratch("volumes.txt"), volumes.join("\n")).unwrap();
+        let dir = self.mesh.local.dir();
+        let signer = keys::load_signer(&dir.authority, &self.mesh.scratch(key)).unwrap();
+        let release = Release {
+            program: "kv".into(),
+            image: manifests::measure(BINARY.as_ref()).unwrap(),
+            args: vec!["enclave".into(), "kv".into()],
+            files: Vec::new(),
+            security_version: 1,
+        };
+        let hints = Hints { cell: Some(cell), ..Hints::creating_unlisted(TIMEOUT) };
+        let volumes = Vec::from_iter(volumes.iter().map(|it| it.to_string()));
+        let keep = |signed: &[_]| manifests::write_all(&self.mesh.scratch("manifests"), signed);
+        manifests::sign_programs(dir, &signer, &release, &volumes, hints, keep).unwrap();
     }
 
     fn move_all(&self, to: usize) -> Command {
@@ -487,7 +507,7 @@ fn a_limited_key_leaves_the_last_records_to_other_keys() {
         run(&mut cells.operator(&format!("order volume-limit {limit} --cell {first}"))).ok();
     };
     limit_to(3);
-    cells.sign(&["trial-1", "trial-2", "trial-3"], &[&["--cell", first][..], &trial_key].concat());
+    cells.sign_ahead(&["trial-1", "trial-2", "trial-3"], first, "trial.key");
     run(cells.operator("order retire --volumes volumes.txt --yes").args(trial_key))
         .fails(1, "share");
     limit_to(5);
@@ -512,7 +532,7 @@ fn one_limited_keys_boots_leave_records_for_another() {
     ["trial", "paid"].into_iter().for_each(|name| cells.limit_a_key_to(name));
     run(&mut cells.operator(&format!("order volume-limit 32 --cell {cell}"))).ok();
     let boots = |volume: &str, key| {
-        cells.sign(&[volume], &["--cell", cell, "--signing-key", key]);
+        cells.sign_ahead(&[volume], cell, key);
         Program::start(&mut cells.kv(volume)).boot["error"] != "cell_full"
     };
     assert!((0..33).any(|number| !boots(&format!("trial-{number}"), "trial.key")));

@@ -13,7 +13,7 @@ use tallyguard_dev::CellPlan;
 const IF_NEEDED: [&str; 6] = ["--help", "--json", "--log", "--yes", "--timeout", "--signing-key"];
 
 /// Each other flag that a group may have, with a value that no verb can pass over.
-const PROBES: [(&str, &str); 13] = [
+const PROBES: [(&str, &str); 14] = [
     ("--mesh", "--mesh nonesuch"),
     ("--cell", "--cell nonesuch"),
     ("--out", "--sequence 1 --out nonesuch/order"),
@@ -29,6 +29,7 @@ const PROBES: [(&str, &str); 13] = [
     ("--cells", "--cells main"),
     ("--waiver", "--waiver"),
     ("--accept-damage", "--accept-damage"),
+    ("--other-cells-differ", "--other-cells-differ"),
     ("--cannot-resume", "--cannot-resume"),
 ];
 

@@ -148,6 +148,21 @@ fn an_owner_with_no_room_to_heal_does_not_exit_until_it_has_some() {
 }
 
 #[test]
+fn a_sample_answers_before_it_waits_for_its_close() {
+    let mesh = Dev::start(&["--nodes", "3"]);
+    let at = mesh.scratch("small");
+    let Some(small) = SmallDisk::with_a_cache(&at) else { return };
+    let disk = small.path.join("disk");
+    let mut kv = mesh.kv("v", &disk).booted();
+    kv.put("key", "acked");
+    damage_all(&disk, DAMAGES[1]);
+    // So the healing never ends, and nor does the close.
+    small.fail(&at);
+    assert_eq!(kv.call(json!({"op": "put", "key": "fails", "value": ""}))["error"], "io");
+    kill(kv);
+}
+
+#[test]
 fn a_sample_that_finds_damage_as_it_closes_in_an_outage_says_so_and_heals_afterwards() {
     let mesh = Dev::start(&["--nodes", "3"]);
     let disk = mesh.scratch("disk");

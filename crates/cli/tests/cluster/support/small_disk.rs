@@ -10,7 +10,7 @@ use tallyguard_platform::tied_command;
 
 pub struct SmallDisk {
     /// Holds the mount namespace, which needs no privilege where user namespaces are allowed.
-    _holder: Process,
+    holder: Process,
     pub path: PathBuf,
 }
 
@@ -92,7 +92,7 @@ impl SmallDisk {
             return None;
         }
         let path = format!("/proc/{}/root{}", holder.pid(), at.display()).into();
-        Some(Self { _holder: holder, path })
+        Some(Self { holder, path })
     }
 
     /// Every write waits until the result is dropped, or the test dies.
@@ -104,6 +104,13 @@ impl SmallDisk {
         std::thread::spawn(move || shell.status());
         frozen.read_exact(&mut [0]).unwrap();
         thaw
+    }
+
+    /// From now on the ext4 that is mounted `at` fails every write.
+    pub fn fail(&self, at: &Path) {
+        let mut mount = Command::new("nsenter");
+        mount.args(["-m", "-t", &self.holder.pid().to_string(), "mount", "-o", "remount,abort"]);
+        assert!(mount.arg(at).status().unwrap().success());
     }
 
     /// Takes all the room that is free now.
