@@ -68,6 +68,28 @@ impl ZoneIndex {
     }
 }
 
+/// What one member of a group has to say of a head that a recovery may have put back.
+#[derive(Debug, Clone, Copy)]
+pub struct RecoveredHeadWord {
+    pub zone: ZoneIndex,
+    /// It has checked the head against its files, and found no later ack.
+    pub is_content: bool,
+    /// What it knows of later groups, as [`StoreGroup::zones_changed_by`] gives it.
+    pub changed_zones: [bool; COPIES],
+}
+
+/// The pairs of zones on whose word a recovered head may boot, given the word of every member. A member rules
+/// out only pairs that have its own zone, so a hostile one gains no more than by silence.
+pub fn vouching_pairs(words: &[RecoveredHeadWord]) -> impl Iterator<Item = [ZoneIndex; 2]> {
+    let [a, b, c] = ZoneIndex::ALL;
+    [[a, b], [a, c], [b, c]].into_iter().filter(|pair| {
+        words.iter().filter(|word| pair.contains(&word.zone)).all(|word| {
+            let has_changed = pair.iter().any(|zone| word.changed_zones[zone.get()]);
+            word.is_content && (!has_changed || Bug::DrainedZoneCountsAsWhole.is_planted())
+        })
+    })
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum BadGroup {
     #[error("its zones need different names of 1 to {MAX_ZONE_NAME} bytes")]

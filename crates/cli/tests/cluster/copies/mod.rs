@@ -4,7 +4,7 @@ mod attacks;
 mod cells;
 mod clients;
 mod crowds;
-mod groups;
+pub mod groups;
 mod healing;
 mod losses;
 mod manual;

@@ -1,9 +1,10 @@
 //! A recovery in which every host gave an old log, as the stores see it.
 
+use crate::copies::groups::drain;
 use crate::copies::mending::{await_equal_copies, await_metric, contents, shelf, write};
-use crate::copies::signing::json_of;
+use crate::copies::signing::{edit_config, json_of};
 use crate::copies::{await_copies, destroy_host, kv_on, on_host, with_hosts};
-use crate::support::{Local, Program, copy_files, eventually};
+use crate::support::{Local, Program, copy_files, eventually, run};
 use std::collections::BTreeMap;
 
 #[test]
@@ -48,6 +49,23 @@ fn spares_with_the_old_state_do_not_hide_lost_writes_while_the_homes_are_away() 
     Program::start(boot.args(["--timeout", "2"])).refused("unavailable", 3);
     homes.iter().for_each(|&home| hosts[home].start().unwrap());
     Program::start(&mut on_host(&mesh, "kv", "ledger", spares[0])).refused("mesh_behind", 5);
+}
+
+#[test]
+fn after_a_recovery_no_host_of_the_other_zones_is_safe_to_stop_while_one_zone_is_drained() {
+    let mesh = with_hosts(4);
+    // That leaves it free to take the place of host 0.
+    drain(&mesh, "host-3");
+    edit_config(&mesh, |text| text.replace("\ndraining = true", ""));
+    write(&mesh, 0);
+    await_copies(&mesh, "ledger", 3);
+    mesh.recover_from_old_logs(|| ());
+    mesh.local.hosts().iter().for_each(|host| host.start().unwrap());
+    let ask = |words: &[&str]| run(mesh.command(&["stores", "safe-to-stop"]).args(words));
+    ask(&["host-1", "--wait"]).ok();
+    drain(&mesh, "host-0");
+    ask(&["host-0", "--wait"]).ok();
+    ask(&["host-1"]).fails(3, "that are not being drained");
 }
 
 /// The zones of hosts 0 and 1 ack the writes that a recovery then loses, and host 0 gets an empty disk.

@@ -32,14 +32,7 @@ pub fn briefing_for(mesh: &MeshDir, machine: PublicKey, signer_floor: u32) -> Re
 
 /// A recovery can put a head back to any earlier group, so this has all that the machine was in.
 fn changed_zones(plan: &StorePlan, machine: PublicKey) -> BTreeMap<Hash, [bool; COPIES]> {
-    let mut changed = BTreeMap::new();
-    for current in plan.current() {
-        let line = Vec::from_iter(plan.line(current));
-        for (at, group) in
-            line.iter().enumerate().skip(1).filter(|it| it.1.zone_of(machine).is_some())
-        {
-            changed.insert(group.hash(), group.zones_changed_by(line[..at].iter().copied()));
-        }
-    }
-    changed
+    let replaced = plan.current().flat_map(|current| plan.line(current).skip(1));
+    let own = replaced.filter(|group| group.zone_of(machine).is_some());
+    own.map(|group| (group.hash(), plan.zones_changed_since(group))).collect()
 }

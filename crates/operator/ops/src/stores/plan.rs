@@ -5,7 +5,7 @@ use crate::invalid;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
-use tallyguard_protocol::group::StoreGroup;
+use tallyguard_protocol::group::{COPIES, StoreGroup};
 use tallyguard_protocol::ids::PublicKey;
 
 pub(crate) const STORES: &str = "stores";
@@ -99,6 +99,12 @@ impl StorePlan {
     /// This one of the plan's, and then each that it has replaced.
     pub fn line<'a>(&'a self, group: &'a StoreGroup) -> impl Iterator<Item = &'a StoreGroup> {
         std::iter::successors(Some(group), |it| self.predecessor(it))
+    }
+
+    /// The zones in which the groups that have replaced this one of the plan's have other machines.
+    pub fn zones_changed_since(&self, group: &StoreGroup) -> [bool; COPIES] {
+        let is_later = |it: &&StoreGroup| self.line(it).skip(1).any(|it| it.number == group.number);
+        group.zones_changed_by(Vec::from_iter(self.all().filter(is_later)))
     }
 
     /// Whether the machine has been in a group, and is in no current one.

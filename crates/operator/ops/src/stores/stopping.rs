@@ -1,11 +1,11 @@
 //! Whether volumes could go on without some hosts.
 
 use super::counting::{CopyCount, CountedHead, CountedStore, NamedGroup, zones_of};
+use super::plan::StorePlan;
 use super::survey::{StoreSurvey, SurveyDepth};
 use crate::unavailable;
 use anyhow::Result;
-use std::collections::BTreeSet;
-use tallyguard_protocol::group::StoreGroup;
+use tallyguard_protocol::group::{RecoveredHeadWord, StoreGroup, vouching_pairs};
 use tallyguard_protocol::ids::PublicKey;
 
 /// A write and a boot each need this many.
@@ -20,7 +20,8 @@ pub fn check_is_safe(survey: StoreSurvey, machines: &[PublicKey]) -> Result<Vec<
     };
     let mut counts = survey.groups(depth)?;
     counts.retain(|it| it.needs_copies() && it.head != CountedHead::Unknown);
-    let mut at_risk = counts.iter().filter_map(|it| Some((&it.volume.name, risk(it, machines)?)));
+    let mut at_risk =
+        counts.iter().filter_map(|it| Some((&it.volume.name, risk(it, survey.plan, machines)?)));
     match at_risk.next() {
         None => Ok(counts),
         Some((name, why)) => Err(unavailable!(
@@ -30,7 +31,7 @@ pub fn check_is_safe(survey: StoreSurvey, machines: &[PublicKey]) -> Result<Vec<
     }
 }
 
-fn risk(count: &CopyCount, stopped: &[PublicKey]) -> Option<String> {
+fn risk(count: &CopyCount, plan: &StorePlan, stopped: &[PublicKey]) -> Option<String> {
     let (None, &CountedHead::Live { is_recovered, .. }) = (count.problem(), &count.head) else {
         return count.problem();
     };
@@ -45,20 +46,25 @@ fn risk(count: &CopyCount, stopped: &[PublicKey]) -> Option<String> {
         && zones_of(holders().filter(has_owner)) < ZONES_NEEDED
     {
         "its program is linked to fewer than two other zones"
-    } else if is_recovered && whole_zones(count, stopped) < ZONES_NEEDED {
-        "its first boot after a recovery needs every store of two zones"
+    } else if is_recovered && !would_be_vouched_for(count, plan, stopped) {
+        "its first boot after a recovery needs every store of two zones that are not being drained"
     } else {
         return None;
     };
     Some(why.into())
 }
 
-/// The zones all of whose stores would tell a boot that they have no later ack than the head.
-fn whole_zones(count: &CopyCount, stopped: &[PublicKey]) -> usize {
-    let would_answer = |store: &&CountedStore| {
-        (store.lacks.is_none() || store.has_looked_in_vain()) && !stopped.contains(&store.machine)
+/// Whether the stores that run on would let a boot believe a recovered head.
+fn would_be_vouched_for(count: &CopyCount, plan: &StorePlan, stopped: &[PublicKey]) -> bool {
+    let Ok(group) = plan.group(count.group) else { return false };
+    let changed_zones = plan.zones_changed_since(group);
+    let word = |store: &CountedStore| RecoveredHeadWord {
+        zone: store.zone,
+        is_content: (store.lacks.is_none() || store.has_looked_in_vain())
+            && !stopped.contains(&store.machine),
+        changed_zones,
     };
-    let broken =
-        BTreeSet::from_iter(count.stores.iter().filter(|it| !would_answer(it)).map(|it| it.zone));
-    zones_of(count.stores.iter().filter(|it| !broken.contains(&it.zone)))
+    vouching_pairs(&Vec::from_iter(count.stores.iter().map(word))).any(|pair| {
+        zones_of(count.stores.iter().filter(|it| pair.contains(&it.zone))) >= ZONES_NEEDED
+    })
 }

@@ -19,6 +19,7 @@ use bytes::Bytes;
 use std::collections::BTreeMap;
 use tallyguard_copies::{ChangedZones, FromStore, LinkRefusal, Shortfall, ToStore};
 use tallyguard_layout::{Listed, counter_of};
+use tallyguard_protocol::group::{RecoveredHeadWord, ZoneIndex, vouching_pairs};
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::planted::Bug;
 
@@ -159,16 +160,18 @@ impl HeadSearch {
             StoreStanding::Lacks(why) => matches!(why, Nothing | Behind | Damaged | Spare),
             StoreStanding::Holds(_) | StoreStanding::Spoiled => true,
         });
-        // A store's word rules out only pairs that have its own zone, so a hostile one gains nothing by it.
-        [[0, 1], [0, 2], [1, 2]].into_iter().any(|zones: [u8; 2]| {
-            let stores = links.those(|it| zones.contains(&it.zone));
-            let has_changed = |store| {
-                let changed = self.changed_zones.get(&store);
-                changed.is_some_and(|it| zones.iter().any(|zone| it.0[usize::from(*zone)]))
-                    && !Bug::DrainedZoneCountsAsWhole.is_planted()
-            };
-            stores.without(content).is_empty() && !stores.iter().any(has_changed)
-        })
+        let word = |zone, store| RecoveredHeadWord {
+            zone,
+            is_content: content.contains(store),
+            changed_zones: self.changed_zones.get(&store).map(|it| it.0).unwrap_or_default(),
+        };
+        let words = ZoneIndex::ALL.into_iter().flat_map(|zone| {
+            links
+                .those(|it| usize::from(it.zone) == zone.get())
+                .iter()
+                .map(move |store| word(zone, store))
+        });
+        vouching_pairs(&Vec::from_iter(words)).next().is_some()
     }
 
     fn fetch(&mut self, files: &CheckedFiles, links: &mut GroupLinks) {
