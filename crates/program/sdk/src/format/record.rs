@@ -18,6 +18,11 @@ pub(crate) struct OpenedRecord<'a> {
 }
 
 impl OpenedRecord<'_> {
+    /// Whether it only names the last ack. Every other empty record has an inventory.
+    pub fn is_ack_proof(&self) -> bool {
+        self.entries.is_empty() && self.lists.is_none() && self.acked.is_some()
+    }
+
     pub fn show_to(&self, witness: &mut Witness) {
         witness.note_write(counter_of(self.digest), self.acked.unwrap_or(0));
     }

@@ -305,16 +305,19 @@ impl Loader {
         let at_head = self.replay.reached == self.head.digest
             || Bug::StandbyTrustsItsDisk.is_planted() && self.began_with_a_state();
         let (reached, head) = (counter_of(self.replay.reached), counter_of(self.head.digest));
+        // No advance names a proof, so the one true history may have given its counter to a later record.
+        let written = reached.saturating_sub(self.replay.trailing_proofs);
         match self.beyond {
             _ if at_head && self.replay.unproven.is_some() => self.walk_back(keys),
             _ if at_head => match std::mem::take(&mut self.replay).finish(keys) {
                 Ok(loaded) => Ok(LoadStep::Done(loaded.into())),
                 Err(_) => Err(Refusal::Corrupt.because("the volume's list of runs cannot be read")),
             },
-            _ if reached >= head => Err(self.forked()),
+            _ if written >= head => Err(self.forked()),
+            Some(_) if reached >= head => Err(self.forked()),
             Some(file) => self.read(ReadPurpose::Beyond(file)),
             None => Err(Refusal::Stale.because(format_args!(
-                "the disk ends at counter {reached}, but the mesh has acked write {head}: \
+                "the disk ends at counter {written}, but the mesh has acked write {head}: \
                  this is an old copy of the volume"
             ))),
         }

@@ -112,6 +112,8 @@ pub(super) struct Replay {
     pub loaded: Loaded,
     /// The digest of the state so far.
     pub reached: Digest,
+    /// How many proofs of acks follow the last write. Each has taken one counter.
+    pub trailing_proofs: u64,
     /// The checkpoint's hash, until a record is met that carries it.
     pub unproven: Option<Hash>,
     unmerged: Unmerged,
@@ -122,7 +124,14 @@ pub(super) struct Replay {
 impl Default for Replay {
     fn default() -> Self {
         let (loaded, unmerged) = Default::default();
-        Self { loaded, reached: Digest::EMPTY, unproven: None, unmerged, runs: None }
+        Self {
+            loaded,
+            reached: Digest::EMPTY,
+            trailing_proofs: 0,
+            unproven: None,
+            unmerged,
+            runs: None,
+        }
     }
 }
 
@@ -139,6 +148,7 @@ impl Replay {
 
     pub fn apply(&mut self, log: FileName, record: &OpenedRecord) {
         self.reached = record.digest;
+        self.trailing_proofs = if record.is_ack_proof() { self.trailing_proofs + 1 } else { 0 };
         // No other log can vouch for the checkpoint that this one starts from.
         let short_log = self.loaded.short_log.take().filter(|_| record.checkpoint_hash.is_none());
         self.loaded.short_log = short_log.and_then(|it| it.with(record.entries));

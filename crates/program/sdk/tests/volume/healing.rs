@@ -60,6 +60,21 @@ fn finish_healing(rig: &mut Rig, owner: usize) {
     rig.run_until(|rig| (!rig.instance(owner).is_healing()).then_some(()));
 }
 
+#[test]
+fn a_backup_that_ends_in_a_proof_is_stale_after_a_healing_and_not_forked() {
+    let mut rig = Rig::new(0);
+    rig.options.checkpoint_after = 1 << 20;
+    let owner = rig.boot(0).unwrap();
+    let acked = rig.put(owner, "a", "1").unwrap();
+    rig.rest();
+    let backup = rig.files(0);
+    rig.disks[0].visible.0.clear();
+    find_damage(&mut rig, owner);
+    finish_healing(&mut rig, owner);
+    assert_eq!(rig.head().counter, acked + 1, "the healing has the counter of the proof");
+    assert_eq!(rig.boot_on(backup), Err(Code::Stale));
+}
+
 fn after_a_power_cut(rig: &mut Rig) -> Result<Content, Code> {
     rig.cut_power(0);
     rig.boot(0).map(|next| rig.content(next).unwrap())
