@@ -49,7 +49,7 @@ pub(crate) struct BareInstance {
     purpose: Purpose,
     calls: u64,
     ticks: u64,
-    timeout_ticks: u64,
+    pub(super) timeout_ticks: u64,
     /// Those in which an owner has waited for the mesh, since its last answer.
     unanswered_ticks: u8,
 }

@@ -10,6 +10,9 @@ use super::log::Log;
 use crate::store::Store;
 use tallyguard_protocol::planted::Bug;
 
+/// However short the timeout, stores get this long to hear of a recovery, or to restart.
+const LEAST_PATIENCE_TICKS: u64 = 100;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum HealingStage {
     /// Until the disk is idle, every advance is acked, and the mesh has answered this request.
@@ -42,13 +45,15 @@ pub(super) struct Healing {
     pub lacks_room: bool,
     /// That of the last attempt's record. No later write may take it.
     pub counter: u64,
+    /// How long the storage has had work of this healing, and finished none.
+    stalled_ticks: u64,
 }
 
 impl Healing {
     pub fn begin(cause: HealingCause, bare: &mut BareInstance) -> Self {
         let stage = HealingStage::Confirming(bare.ask_who_owns());
         let (has_tried, backoff, lacks_room, counter) = Default::default();
-        Self { cause, stage, has_tried, backoff, lacks_room, counter }
+        Self { cause, stage, has_tried, backoff, lacks_room, counter, stalled_ticks: 0 }
     }
 
     /// The disk has found more damage, or else a shortage.
@@ -66,7 +71,17 @@ impl Healing {
         matches!(self.stage, HealingStage::Confirming(_))
     }
 
+    /// The storage has finished an operation, or has none.
+    pub fn note_progress(&mut self) {
+        self.stalled_ticks = 0;
+    }
+
+    pub fn has_stalled(&self, bare: &BareInstance) -> bool {
+        self.stalled_ticks >= bare.timeout_ticks.max(LEAST_PATIENCE_TICKS)
+    }
+
     pub fn tick(&mut self, bare: &mut BareInstance) {
+        self.stalled_ticks += u64::from(self.stage == HealingStage::Writing);
         if self.stage == HealingStage::Resting && self.backoff.tick(false, 0) {
             (self.stage, self.has_tried) = (HealingStage::Confirming(bare.ask_who_owns()), false);
         }

@@ -107,6 +107,17 @@ impl ServingStore {
                 }
                 return self.log.disk_is_idle();
             }
+            if self.log.disk_is_idle() {
+                healing.note_progress();
+            }
+            // A store with no room refuses the link, and fails no append. A new launch needs no room to read.
+            if self.has_copies
+                && healing.cause == HealingCause::Renewal
+                && healing.has_stalled(bare)
+            {
+                bare.end_on(Err(Error::Recovered));
+                return true;
+            }
             if !healing.drive(&mut self.log, &mut self.store, bare) {
                 return false;
             }
@@ -172,6 +183,7 @@ impl ServingStore {
             }
             return;
         }
+        self.healing.iter_mut().for_each(Healing::note_progress);
         let is_set_back = result.as_ref().is_err_and(|it| is_shortage(it) || outlasts(it, bare));
         if let Some(layers) = self.log.layers.as_mut().filter(|_| lane == Lane::Merge) {
             return layers.disk_done(result, &mut self.store, bare);

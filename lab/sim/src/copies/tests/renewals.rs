@@ -28,6 +28,24 @@ fn after_a_lossless_recovery_no_program_exits_and_no_standby_takes_over() {
 }
 
 #[test]
+fn an_owner_ends_if_its_stores_have_no_room_to_write_its_state_afresh() {
+    holds(|world| {
+        let owner = world.write_alone(0)?;
+        world.mesh.down_until = world.now + ms(2000);
+        world.write_a_key(owner);
+        world.run_for(ms(2000))?;
+        (0..world.hosts.len()).for_each(|host| world.stores.shelf(host).set_full(true));
+        world.expects_an_alarm = true;
+        world.recover(world.mesh.record);
+        world.run_for(ms(60_000))?;
+        match world.programs[owner].ended {
+            Some(Error::Recovered) => Ok(()),
+            _ => Err("it neither serves nor ends".into()),
+        }
+    });
+}
+
+#[test]
 fn the_links_for_segments_hear_of_the_new_claim_too() {
     holds(|world| {
         (world.plan.options.spills, world.plan.widest_value) = (SpillLimits::scaled_to(600), 700);
