@@ -1,6 +1,6 @@
 # A recovery that lost only a volume's last write raised no alarm
 
-Status: fixed, but for a program that is killed within a second of that ack
+Status: fixed, but for a program that is killed, terminated or [replaced](Z591-a-replaced-owner-leaves-no-proof.md) within a second of that ack
 Found by: a tester who checked the list of promises against the product
 
 **How it showed.** A vault deleted a key, idled, and closed in good order. A recovery from old logs lost that one write. The vault then booted on its true disk,

@@ -87,6 +87,20 @@ fn an_owner_that_idles_or_closes_proves_its_last_ack_and_makes_no_copy_stale() {
 }
 
 #[test]
+#[should_panic = "the lost write went unnoticed"]
+fn known_issue_a_later_launch_proves_the_last_ack_of_an_owner_that_left_no_proof() {
+    let mut rig = Rig::new(0);
+    rig.options.checkpoint_after = 1 << 20;
+    let (owner, before_last) = owner_after_two_writes(&mut rig);
+    rig.kill(owner);
+    rig.boot(0).unwrap();
+    rig.rest();
+    let files = rig.files(0);
+    let verdict = judged(&mut rig, before_last, &files);
+    assert_eq!(verdict, Err(Code::MeshBehind), "the lost write went unnoticed");
+}
+
+#[test]
 fn a_proof_is_left_once_and_writes_go_on_after_it() {
     let mut rig = Rig::new(0);
     rig.options.checkpoint_after = 1 << 20;
