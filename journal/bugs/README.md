@@ -55,6 +55,8 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z468](Z468-a-mount-has-no-bound-on-connections-or-listings.md) | A mount has no bound on its connections or open listings. |
 | [Z469](Z469-a-pack-loses-paths-and-libraries.md) | A pack loses paths through `..`, and calls a packed library missing. |
 | [Z545](Z545-stores-keep-a-retired-volume-whose-cell-is-gone.md) | Stores keep a retired volume for good once its cell is gone. |
+| [Z612](Z612-an-unheard-founder-holds-up-the-activation.md) | A founder that the leader cannot hear holds up the activation. |
+| [Z613](Z613-the-next-recovery-deletes-the-evidence.md) | The next recovery deletes a log that was kept as evidence. |
 
 ## The work on 0.7
 
