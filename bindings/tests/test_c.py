@@ -81,7 +81,9 @@ def test_the_bare_api_refuses_old_and_damaged_files(mesh: Mesh, checks: Path, vo
     old = mesh.copy_disk(volume, f"{volume}-old")
     assert launch(volume) == ("launch 2", 0)
     damaged = mesh.copy_disk(volume, f"{volume}-damaged")
-    (file,) = (it for it in (mesh.folder / damaged).iterdir() if it.suffix != ".gaps")
+    (file,) = (
+        it for it in (mesh.folder / damaged).iterdir() if it.suffix not in {".gaps", ".proof"}
+    )
     file.write_bytes(file.read_bytes()[:-1])
     assert launch(old) == ("stale", 5)
     assert launch(damaged) == ("corrupt", 5)

@@ -89,6 +89,14 @@ fn no_merge_makes_a_second_copy_of_what_a_long_read_holds() {
 }
 
 #[test]
+#[should_panic = "it rests at"]
+fn known_issue_a_volume_shrinks_after_every_long_read() {
+    for at_rest in (0..5).map(read_beside_writes) {
+        assert!(at_rest < 1.4, "it rests at {at_rest} times its data");
+    }
+}
+
+#[test]
 fn reads_that_follow_each_other_without_end_do_not_stop_merges() {
     let mut writer = SpreadWriter::filled(0);
     for _ in 0..40 {
