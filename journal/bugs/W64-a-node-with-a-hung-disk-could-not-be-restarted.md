@@ -18,3 +18,5 @@ Found by: the tester of the core
 **What its tester tried.** SIGINT, and a restart on the hung disk. It found X150 and X151.
 
 **The fix to try for the rest.** Have the supervisor hold the listening sockets too, and shut them when the node is killed.
+
+**Expected to fail.** `known_issue_a_node_that_is_killed_on_a_hung_disk_leaves_its_ports_to_one_on_another`.

@@ -10,6 +10,6 @@ Found by: the tester of the mends to left directories and hooks.
 
 **Fix.** None yet. To try: a closed output is none, and a hidden one counts only if it is another user's.
 
-**Test.** None in the project. The finder's script shows it.
+**Test.** `known_issue_a_failed_hooks_daemon_that_has_closed_its_output_holds_up_no_rollout`.
 
 **Undone.** 6dcba8b6 has a fix and its test. It was taken out of release 0.6, since no tester had tried it.

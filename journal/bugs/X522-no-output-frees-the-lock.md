@@ -10,6 +10,6 @@ Found by: the tester of the mends to left directories and hooks.
 
 **Fix.** None yet.
 
-**Test.** None in the project. The finder's script shows it.
+**Test.** `known_issue_it_does_so_though_the_rollouts_own_output_is_discarded`.
 
 **Undone.** 6dcba8b6 has a fix and its test. It was taken out of release 0.6, since no tester had tried it.

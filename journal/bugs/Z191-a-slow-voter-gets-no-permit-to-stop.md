@@ -9,3 +9,5 @@ The runbooks that upgrade the nodes and replace the signing key stop there, unti
 **Cause.** A permit needs every voter healthy, including the one that is to stop. The reason for refusing, that writes would wait for the slow disk, does not apply to that one.
 
 **A fix.** Leave the permitted seat's slowness out of the checks in `vet_order` and in `voter_stops`. The other seats would still get no permit, which is the rule's purpose.
+
+**Expected to fail.** `known_issue_a_voter_with_a_slow_disk_gets_a_permit_to_stop`.

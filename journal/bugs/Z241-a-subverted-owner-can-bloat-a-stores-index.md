@@ -1,7 +1,7 @@
 # An owner whose enclave has been broken into can fill its stores' memory
 
 Status: open
-Found by: reading the stores' code
+Found by: reading the stores' code. A test bed shows that nothing bounds the records.
 
 A store keeps each record's digest and inventory in memory until the head has passed it. The SDK seals at most 16,384 records past its last ack, so that is little.
 An owner that ignores the rule can append records and never advance. The index then grows with the log, up to the volume's signed space, in all three of its stores.
@@ -9,3 +9,5 @@ A host cannot do this, since only the attested owner appends.
 
 **A fix** would give each volume a budget for its indexes. It must hold when the logs are read again after a restart too, and across as many as 131,072 logs.
 A check at each append is not enough: the owner can call records acked, so that they are forgotten now and indexed again at the next start.
+
+**Expected to fail.** `known_issue_a_store_takes_no_records_far_beyond_the_last_ack`.

@@ -21,3 +21,5 @@ They would need a file of their own, which the operator would have to publish to
 **What is open.** The check of clients' records found an owner whose links lost the stores' data, while TCP's acks still passed. Its writes failed for
 40 s, and it went on beating, since no beat is answered. The fix to try is to hang up on a store that owes a receipt and ignores a read of nothing for
 3 s. Answering every beat would double the stores' load.
+
+**Expected to fail.** `known_issue_an_owner_that_hears_no_store_stops_beating_or_dials_again`.

@@ -11,3 +11,5 @@ Found by: the first test of a whole store on a disk that stalls
 
 **The fix to try for the rest.** Start another thread for each that has waited long, up to a bound, or let the volumes that stall share 16 between
 them.
+
+**Expected to fail.** `known_issue_two_stalled_volumes_hold_up_no_other_volumes_reads`.

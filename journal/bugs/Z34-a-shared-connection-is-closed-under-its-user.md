@@ -10,3 +10,5 @@ at its next statement or commit. If `creator` always gives the same connection, 
 **Cause.** The pool replaces a connection whose settings have changed. This pool has only the one, and lends it to all at once.
 
 **What to do.** Use the default pool, or make the setting in a `connect` listener.
+
+**Expected to fail.** `known_issue_a_static_pool_closes_no_connection_that_is_in_use`.

@@ -12,3 +12,6 @@ A store whose write fails ends the volume's links, which probably makes it miss 
 
 **The fix to try.** The rule of [Z444](Z444-a-standby-deposes-a-well-owner.md). A lower vote alone deposes well owners, as its model showed. One lost
 zone and one stopped spare are enough for the first case.
+
+**Expected to fail.** `known_issue_a_standby_takes_over_from_a_lost_zone_while_a_spare_is_down` and
+`known_issue_full_disks_in_two_zones_start_no_takeover`.

@@ -9,3 +9,5 @@ Found by: a tester of release 0.7.
 **Cause.** SQLAlchemy replaces `floor` with Python's, which raises on `None`, so the index cannot be checked. On `sqlite3` only a write of such a row fails.
 
 **What to do.** Define a `floor` that takes `None` in a `connect` listener, or drop the index.
+
+**Expected to fail.** `known_issue_a_table_with_an_index_on_floor_and_a_null_takes_a_row`.

@@ -11,4 +11,4 @@ ScratchOverflow` tries one sweep, which the full backlog refuses.
 
 **The fix to try.** Give all of a volume's outboxes one budget to wait for. Keep failed sweeps in the `Namespace`, and repeat them at its next write.
 
-**Tests.** None yet.
+**Test.** `known_issue_large_sorts_wait_for_each_other_on_a_slow_disk`. None shows the data that stays.

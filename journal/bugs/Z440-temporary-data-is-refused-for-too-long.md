@@ -12,4 +12,4 @@ which still counts the first sort's dead data.
 **The fix to try.** Check the limit only for a write that adds a block. In a volume that has spilled, send the write, and let the volume say whether
 it can ever fit.
 
-**Tests.** None yet.
+**Test.** `known_issue_a_refused_temporary_table_leaves_the_others_readable`. None shows the second sort.

@@ -12,4 +12,5 @@ on to the next page after a failed read, and each read waits again.
 **The fix to try.** Keep late reads in a second list with their own wakers. End a close only when none is left. Once a call has a failure, fail at
 once every read that would wait.
 
-**Tests.** None yet.
+**Tests.** `known_issue_a_close_waits_for_the_reads_in_flight` and `known_issue_an_integrity_check_ends_at_its_first_read_that_times_out`. None shows
+the slow read.

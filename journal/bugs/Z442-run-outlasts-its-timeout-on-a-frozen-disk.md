@@ -9,4 +9,4 @@ Found by: a tester of segments
 
 **The fix to try.** Do that on a thread which the launch's timeout covers, and say what it waits for.
 
-**Tests.** None yet.
+**Test.** `known_issue_a_launch_on_a_frozen_disk_ends_at_its_timeout`.

@@ -12,4 +12,4 @@ again, and starts its piece afresh.
 **The fix to try.** Have owners send pieces of about 16 KiB. Have a store reserve room for a whole message before it reads it, and drop only stalled
 links. Merely pausing the emptiest links would starve their beats.
 
-**Tests.** None yet.
+**Test.** `known_issue_a_store_drops_no_link_whose_piece_is_still_arriving`.

@@ -14,4 +14,5 @@ sends none while it reaches only one zone.
 between small pieces. A model of that rule deposed no well owner in any of 53,368 networks. Counting appends as beats is unsafe, since an owner
 withholds beats on purpose.
 
-**Tests.** None yet.
+**Tests.** `known_issue_a_short_cut_between_all_hosts_starts_no_takeover` and `known_issue_the_return_of_two_homes_stores_starts_no_takeover`. None
+shows the large write.

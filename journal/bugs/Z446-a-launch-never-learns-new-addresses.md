@@ -11,4 +11,4 @@ on a new address.
 **The fix to try.** Have `run` go on looking names up and pass new addresses to the launch, as a store's supervisor does. Say that a standby is ready
 only once it has reached enough stores.
 
-**Tests.** None yet.
+**Test.** `known_issue_a_running_program_follows_a_store_to_its_new_address`. None shows an outage of DNS.

@@ -11,4 +11,4 @@ each connection.
 
 **The fix to try.** Look up only the hosts of the store's own groups, and hold an `Endpoint` wherever a name is dialled.
 
-**Tests.** None yet.
+**Tests.** None. It needs hundreds of hosts, and a resolver of the test's own.

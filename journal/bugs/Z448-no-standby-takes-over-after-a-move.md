@@ -11,4 +11,5 @@ cell was drained and stopped, standbys still said that they were ready, and neve
 
 **The fix to try.** Have the record say that a recovery has touched it, until the next claim. Have `look_for_move` wake a dormant standby too.
 
-**Tests.** None yet.
+**Tests.** `known_issue_a_waiting_standby_looks_for_its_volume_when_its_cell_is_drained` and
+`known_issue_a_move_to_a_cell_that_was_once_recovered_makes_no_boot_need_two_whole_zones`.

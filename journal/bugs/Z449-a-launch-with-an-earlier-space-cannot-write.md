@@ -10,4 +10,4 @@ restart.
 
 **The fix to try.** Refuse such a launch before it claims. Recording the space in the inventory would change a format that stores of 0.7 parse.
 
-**Tests.** None yet.
+**Test.** `known_issue_a_launch_with_an_earlier_space_can_delete_or_is_refused`.

@@ -11,4 +11,4 @@ the start of a list, and forgets them each minute.
 
 **The fix to try.** Give every pass over all volumes a paced cursor, which a new trigger never restarts.
 
-**Tests.** None yet.
+**Test.** `known_issue_spares_are_called_for_every_one_of_many_volumes`. None shows the hang.

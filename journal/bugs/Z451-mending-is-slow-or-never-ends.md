@@ -12,4 +12,4 @@ trip.
 **The fix to try.** Give a read 2 s for each that is ahead of it on its link, and ask for several pieces at once. A deadline that any byte renews
 would let one hostile peer hold every turn.
 
-**Tests.** None yet.
+**Test.** `known_issue_a_distant_store_fetches_many_pieces_in_a_round_trip`. None shows the slow link.

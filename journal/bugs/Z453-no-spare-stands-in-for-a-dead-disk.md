@@ -9,4 +9,4 @@ Found by: a tester of the stores
 
 **The fix to try.** Let a home that has been unfit for 30 s call its own spare, and keep the debt across `link_down`.
 
-**Tests.** None yet.
+**Test.** `known_issue_a_spare_stands_in_for_a_home_whose_disk_is_dead`.

@@ -11,4 +11,4 @@ which never claim took one of 100 MiB to 589.
 **The fix to try.** End a pin at a later epoch, and when the files would pass the limit. Drop the greediest machine's first, or it evicts honest
 boots.
 
-**Tests.** None yet.
+**Test.** `known_issue_launches_that_never_claim_take_no_volume_past_its_space`.

@@ -12,4 +12,5 @@ so it never trusts them.
 **The fix to try.** Before refusing for room, read the heads of idle volumes, at a bounded rate. Trusting any group that a head names is unsafe, since
 a leaked key and one zone could then erase honest copies.
 
-**Tests.** None yet.
+**Tests.** `known_issue_a_new_volume_gets_the_room_of_one_that_was_just_retired` and
+`known_issue_a_drained_host_deletes_its_copy_though_a_second_drain_soon_follows`.

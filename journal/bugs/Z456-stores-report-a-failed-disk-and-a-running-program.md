@@ -10,4 +10,4 @@ copies` said that the program ran there.
 
 **The fix to try.** Read the log again, and count nothing if it is the same. Go by the last beat.
 
-**Tests.** None yet.
+**Tests.** `known_issue_a_store_names_no_owner_whose_beats_have_long_stopped` and `known_issue_a_log_whose_mode_has_changed_takes_an_append`.

@@ -9,4 +9,4 @@ Found by: a new user who put the manual into production
 
 **The fix to try.** Write one runbook for upgrading a host, which copies each manifest with its binary, and rehearse it with a mounted program.
 
-**Tests.** None yet.
+**Test.** `known_issue_the_runbooks_that_replace_a_hosts_binary_provide_for_its_mounted_programs`.

@@ -10,4 +10,4 @@ its unit, so the guide's wait for it never ends.
 
 **The fix to try.** Put `%i` in the image's path, read flags from a file for each volume, and deploy the HTTPS limiter in the guide.
 
-**Tests.** None yet.
+**Test.** `known_issue_the_units_can_run_another_program_for_each_volume`. None shows the guide's `kv`.

@@ -9,4 +9,4 @@ Found by: a new user who put the manual into production
 
 **The fix to try.** Say to list the whole group in balancers and proxies, and to add a new host first.
 
-**Tests.** None yet.
+**Test.** `known_issue_the_runbook_that_replaces_a_host_provides_for_load_balancers`.

@@ -11,4 +11,4 @@ may come from the stores' handshake, which was only read.
 
 **The fix to try.** Have the guide's script turn SIGTERM into SIGINT. Count neither event, and test that every runbook leaves those alerts quiet.
 
-**Tests.** None yet.
+**Test.** `known_issue_the_units_stop_gives_postgresql_a_fast_shutdown`. None shows the alerts.

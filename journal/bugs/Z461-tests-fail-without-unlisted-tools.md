@@ -10,4 +10,4 @@ a limit of 1,024 open files, which the cluster tests now raise.
 
 **The fix to try.** Skip them aloud, as the tests of mounts do.
 
-**Tests.** None yet.
+**Tests.** None, since it is a fault of the tests themselves.

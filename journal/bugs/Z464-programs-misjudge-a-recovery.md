@@ -11,4 +11,6 @@ owner that is not renewing. `Renewal::hear` answers `Recovered` to a record that
 
 **The fix to try.** Give calls `Stall::OlderKey`. Let an error that a verified activation proves end an owner. Have idle owners follow every move.
 
-**Tests.** None yet.
+**Tests.** `known_issue_a_running_program_learns_of_a_recovery_under_an_older_key`,
+`known_issue_an_owner_that_has_been_idle_since_its_move_learns_that_it_needs_a_new_manifest` and
+`known_issue_an_idle_owner_carries_on_when_the_cell_that_it_has_left_is_recovered`.

@@ -9,4 +9,4 @@ Found by: a tester of the mount
 
 **The fix to try.** Set a keepalive and a user timeout at the gate and at the proxy.
 
-**Tests.** None yet.
+**Test.** `known_issue_a_gate_keeps_watch_on_a_silent_client`.

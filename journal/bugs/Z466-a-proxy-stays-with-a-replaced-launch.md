@@ -11,4 +11,4 @@ timed out.
 
 **The fix to try.** Let one watcher for each address, the known one included, do all the attesting.
 
-**Tests.** None yet.
+**Test.** `known_issue_a_proxy_leaves_a_silent_owner_for_its_successor_at_the_same_address`. None shows the dark host.

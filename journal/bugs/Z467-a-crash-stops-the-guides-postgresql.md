@@ -10,4 +10,4 @@ data was whole.
 
 **The fix to try.** Add `rm -f pg/postmaster.pid` to the script. That is safe, since the mesh allows one owner.
 
-**Tests.** None yet.
+**Test.** `known_issue_the_script_for_postgresql_removes_the_lock_file_of_a_crashed_launch`.

@@ -10,4 +10,5 @@ Found by: a tester of the project's outside assumptions
 
 **The fix to try.** Have `RootFiles::follow` add each folder that it passes through. Accept a library whose name is among the packed files.
 
-**Tests.** None yet.
+**Tests.** `known_issue_a_program_that_is_named_through_a_parent_folder_is_found_in_its_pack` and
+`known_issue_a_library_that_is_among_the_packed_files_is_not_called_missing`.

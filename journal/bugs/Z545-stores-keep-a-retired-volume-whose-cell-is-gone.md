@@ -11,4 +11,4 @@ and a new disk, `/readyz` failed, and a volume that was signed for that room nev
 **The fix to try.** Hand tombstones to a remaining cell, or export the cell's signed rows. At the least, have `cell give-up` exit 3 while a store
 lists such a volume.
 
-**Tests.** None yet.
+**Test.** `known_issue_stores_delete_a_retired_volume_whose_cell_has_been_given_up`.

@@ -9,4 +9,4 @@ Found by: a second reading of the rules for new names, with a script on real pro
 
 **Fix.** None yet. The zones in use would have to come from the logs, since a wrong refusal would keep a cell closed. Two zones of one cell that look alike are still refused, so no place can hold a majority unnoticed.
 
-**Tests.** None.
+**Test.** `known_issue_a_recovery_takes_no_new_zone_beyond_ascii`.

@@ -1,7 +1,8 @@
 //! What a program makes of the disks and clones that a host can give it.
 
 use crate::support::{
-    Dev, Local, Program, Signal, SmallDisk, copy_files, eventually, signal, tallyguard,
+    Dev, Local, Process, Program, Signal, SmallDisk, comes_soon, copy_files, eventually, is_alive,
+    signal, tallyguard,
 };
 use serde_json::json;
 use std::fs;
@@ -283,4 +284,19 @@ fn a_file_in_doubt_needs_no_room_for_its_holes() {
     let boot = Directory::new(Dir::at(&small.path).unwrap());
     boot.perform(DiskOp::Sync(BootFiles { verified, unfinished: Vec::new() })).unwrap();
     boot.perform(DiskOp::Repair).unwrap();
+}
+
+#[test]
+#[should_panic = "no end of the launch was seen"]
+fn known_issue_a_launch_on_a_frozen_disk_ends_at_its_timeout() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let disk = SmallDisk::with_a_cache(&mesh.scratch("frozen"))
+        .expect("no end of the launch was seen, since the test was skipped");
+    let hung = disk.hang();
+    let launch =
+        Process::spawn(mesh.run_command("kv", "v", &disk.path.join("v")).arg("--timeout=1"));
+    let has_ended = comes_soon(|| !is_alive(launch.pid()));
+    // Nothing can kill it before this.
+    drop(hung);
+    assert!(has_ended, "no end of the launch was seen");
 }

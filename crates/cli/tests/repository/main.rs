@@ -1,5 +1,6 @@
 //! What must hold of the repository itself.
 
+mod deployment;
 mod imports;
 mod known_issues;
 mod layers;

@@ -230,3 +230,13 @@ fn whatever_stands_in_a_files_place_is_set_aside() {
     let names = Dir::at(dir).unwrap().list().unwrap();
     assert_eq!(names.iter().filter(|it| it.ends_with(".stray")).count(), 9, "{names:?}");
 }
+
+#[test]
+#[should_panic = "it counts as a failed disk"]
+fn known_issue_a_log_whose_mode_has_changed_takes_an_append() {
+    let root = tempfile::tempdir().unwrap();
+    let ((shelf, _), log) = (OpenShelf::at(root.path()), path(root.path(), LOG));
+    shelf.write(FileSlot::Named(LOG), 0).unwrap();
+    until_it_shows(&log, || set_mode(&log, 0o600));
+    shelf.write(FileSlot::Named(LOG), 5).expect("it counts as a failed disk");
+}

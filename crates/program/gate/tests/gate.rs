@@ -2,7 +2,7 @@
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tallyguard_channel::{ChannelError, ProgramChannel, TlsIdentity, Trust};
 use tallyguard_files::{CommitPace, FileSystem};
@@ -254,4 +254,56 @@ fn a_client_that_sends_on_after_the_programs_last_reply_gets_that_and_then_a_res
     while near.write_all(&[0; 1000]).is_ok() {
         assert!(std::time::Instant::now() < deadline, "its requests are dropped in silence");
     }
+}
+
+/// Only a probe can show that a silent client's machine has gone.
+#[test]
+#[should_panic = "the gate never probes its client"]
+fn known_issue_a_gate_keeps_watch_on_a_silent_client() {
+    const ESTABLISHED: &str = "01";
+    const KEEPALIVE_TIMER: &str = "02:";
+    let site = Site::new();
+    let _ends = site.connect();
+    let port: u16 = site.gate.rsplit_once(':').unwrap().1.parse().unwrap();
+    let address = format!("{:08X}:{port:04X}", u32::from_ne_bytes([127, 0, 0, 1]));
+    let is_watched = (0..5).any(|_| {
+        std::thread::sleep(SILENCE);
+        let sockets = std::fs::read_to_string("/proc/net/tcp").unwrap();
+        let mut sockets = sockets.lines().map(|line| Vec::from_iter(line.split_whitespace()));
+        sockets.any(|it| {
+            it[1] == address && it[3] == ESTABLISHED && it[5].starts_with(KEEPALIVE_TIMER)
+        })
+    });
+    assert!(is_watched, "the gate never probes its client");
+}
+
+#[test]
+#[should_panic = "the client stays on the replaced launch"]
+fn known_issue_a_proxy_leaves_a_silent_owner_for_its_successor_at_the_same_address() {
+    let (site, shared) = (Site::new(), listener());
+    let (address, owner) = (shared.local_addr().unwrap(), Arc::new(Mutex::new(site.gate.clone())));
+    let latest = owner.clone();
+    // As on a shared port, new connections go to the latest launch, and old ones stay.
+    std::thread::spawn(move || {
+        for near in shared.incoming() {
+            let Ok(far) = TcpStream::connect(&*latest.lock().unwrap()) else { return };
+            let ends = [near.unwrap(), far].map(Arc::new);
+            for (from, to) in [(0, 1), (1, 0)].map(|(a, b)| (ends[a].clone(), ends[b].clone())) {
+                std::thread::spawn(move || std::io::copy(&mut &*from, &mut &*to));
+            }
+        }
+    });
+    let (mut stuck, _far) = site.connect_through(&address.to_string());
+
+    let ((volume, files), outside) = (boot(&site.mesh, &site.disk.snapshot()), listener());
+    let inside = site.program.local_addr().unwrap();
+    let ports = (&[PORT][..], Box::new(move |_| TcpStream::connect(inside)) as _);
+    let output = Arc::new(ProgramOutput::open(files.clone()));
+    let channel = ProgramChannel::new(&volume, "").unwrap();
+    let gate = ReplyGate::new(channel, files.acks(), vec![site.key.pin()], ports, output);
+    *owner.lock().unwrap() = outside.local_addr().unwrap().to_string();
+    site.runtime.spawn(gate.serve(outside));
+
+    let heard = next(&mut stuck, Duration::from_secs(5));
+    assert_eq!(heard, Err(ErrorKind::ConnectionReset), "the client stays on the replaced launch");
 }

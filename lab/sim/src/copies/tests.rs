@@ -1,6 +1,7 @@
 //! Seeds, planted bugs, and takeovers whose times are simulated.
 
 mod groups;
+mod known_issues;
 mod lost_writes;
 mod renewals;
 

@@ -1,3 +1,4 @@
+use super::signing::sign;
 use super::{on_host, with_hosts};
 use crate::support::{Program, eventually};
 use serde_json::{Value, json};
@@ -27,4 +28,32 @@ fn a_volume_with_the_least_space_serves_on_when_full_and_can_be_emptied() {
         assert_eq!(answer["ok"], true, "{answer}");
     }
     assert_eq!(settled(&mut kv, &put(0))["ok"], true);
+}
+
+#[test]
+#[should_panic = "it has claimed a volume that it cannot write"]
+fn known_issue_a_launch_with_an_earlier_space_can_delete_or_is_refused() {
+    let mesh = with_hosts(3);
+    sign(&mesh, &format!("--volume ledger --copies 3 --space {}", LEAST_SPACE.0)).ok();
+    std::fs::rename(mesh.scratch("manifests"), mesh.scratch("earlier")).unwrap();
+    sign(&mesh, "--volume ledger --copies 3 --space 1GiB").ok();
+    let launch = |folder: &str| {
+        let manifest = format!("--manifest={folder}/ledger.manifest");
+        Program::start(&mut mesh.command(&[
+            "run",
+            "kv",
+            &manifest,
+            "--machine=host-0",
+            "--timeout=120",
+        ]))
+    };
+    let (mut owner, value) = (launch("manifests").booted(), "x".repeat(1_000_000));
+    (0..125).for_each(|key| _ = owner.put(&key.to_string(), &value));
+    owner.finish();
+
+    let mut successor = launch("earlier");
+    if successor.boot["ok"] == true {
+        let answer = successor.call(json!({"op": "delete", "key": "0"}));
+        assert_eq!(answer["ok"], true, "it has claimed a volume that it cannot write: {answer}");
+    }
 }

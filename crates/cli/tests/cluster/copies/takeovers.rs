@@ -1,7 +1,8 @@
 //! A volume with copies passes from one host to another. The simulator has the times, and the takeovers that must not start.
 
+use super::signing::{edit_config, sign};
 use super::{await_copies, kv_on, on_host, with_hosts};
-use crate::support::{Load, Mesh, Process, Program, Signal, freeze, run, signal};
+use crate::support::{Load, Mesh, Process, Program, Signal, eventually, freeze, run, signal};
 use serde_json::json;
 use std::collections::BTreeSet;
 
@@ -121,4 +122,27 @@ fn large_files_pass_a_frozen_store_by_and_reach_it_later() {
     super::destroy_host(&mesh, 0);
     let mut successor = kv_on(&mesh, "ledger", 2);
     assert!((0..6).all(|key| successor.get(&key.to_string()) == Some(value(4))));
+}
+
+/// A launch keeps in the same way whatever a store's name led to when it started.
+#[test]
+#[should_panic = "it has not followed the store"]
+fn known_issue_a_running_program_follows_a_store_to_its_new_address() {
+    let mesh = with_hosts(3);
+    sign(&mesh, "--volume ledger --copies 3 --space 1GiB").ok();
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let old = format!("\"{}\"", silent.local_addr().unwrap());
+    let new = format!("\"{}\"", mesh.local.hosts()[1].host.store);
+    edit_config(&mesh, |text| text.replace(&new, &old));
+    let launch =
+        ["run", "kv", "--manifest=manifests/ledger.manifest", "--machine=host-0", "--timeout=4"];
+    // On a crowded machine, a boot may outlast so short a timeout.
+    let mut owner = eventually("it boots", || {
+        Some(Program::start(&mut mesh.command(&launch))).filter(|it| it.boot["ok"] == true)
+    });
+
+    edit_config(&mesh, |text| text.replace(&old, &new));
+    mesh.local.hosts()[2].kill();
+    let mut answers = (0..2).map(|_| owner.call(json!({"op": "put", "key": "key", "value": "1"})));
+    assert!(answers.any(|it| it["ok"] == true), "it has not followed the store");
 }

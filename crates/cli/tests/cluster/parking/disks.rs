@@ -4,7 +4,9 @@ use super::{
     all_can_park, assert_kept, await_logged, load, pids, three_that_stay_down, wait_for_a_disk,
 };
 use crate::node::metric;
-use crate::support::{Local, Signal, SmallDisk, TIMEOUT, eventually, freeze, run, signal};
+use crate::support::{
+    Local, Signal, SmallDisk, TIMEOUT, comes_soon, eventually, freeze, run, signal,
+};
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::Path;
@@ -261,4 +263,30 @@ fn a_keeper_that_is_stopped_beside_a_hung_disk_makes_way_for_the_next() {
     all_can_park(&mesh);
     drop(hung);
     eventually("the end file arrives", || file_in(&disk.path, LogFileKind::End));
+}
+
+#[test]
+#[should_panic = "no successor was seen to start"]
+fn known_issue_a_node_that_is_killed_on_a_hung_disk_leaves_its_ports_to_one_on_another() {
+    let mesh = three_that_stay_down();
+    let disk = SmallDisk::formatted(&mesh.scratch("hung"), "ext4", 160)
+        .expect("no successor was seen to start, since the test was skipped");
+    let node = &mesh.local.nodes()[0];
+    move_to(&disk, node);
+    mesh.healthy();
+    let (pid, hung) = (node.pid().unwrap(), disk.hang());
+    let waits_for_the_thaw = |thread: fs::DirEntry| {
+        fs::read_to_string(thread.path().join("wchan")).is_ok_and(|it| it.contains("percpu_rwsem"))
+    };
+    let is_stuck = comes_soon(|| {
+        run(&mut mesh.command(&["order", "cancel-permit"]));
+        fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten().any(waits_for_the_thaw)
+    });
+    assert!(is_stuck, "no successor was seen to start, since this kernel shows no waiting thread");
+    signal(pid, Signal::KILL);
+    let job = NodeJob { data_dir: mesh.scratch("sound"), ..node.job() };
+    let has_started =
+        comes_soon(|| Supervisor::start(job.clone(), FirstLaunch::Join, Policy::default()).is_ok());
+    drop(hung);
+    assert!(has_started, "no successor was seen to start");
 }

@@ -277,3 +277,28 @@ fn a_command_with_a_session_of_its_own_does_if_it_keeps_the_hooks_output() {
         .run("rollout next --among main --timeout 10 -- false")
         .fails(3, "a hook of one that was stopped");
 }
+
+#[test]
+#[should_panic = "a second hook has run beside the first"]
+fn known_issue_it_does_so_though_the_rollouts_own_output_is_discarded() {
+    let cells = ThreeCells::start();
+    let hook = format!(
+        "setsid sh -c '{HOOK}' & until rm asked 2> /dev/null; do sleep 0.02; done; kill -INT 0; exit 1"
+    );
+    let script = r#"exec "$0" rollout next --mesh mesh --among main -- sh -c "$1" 2> /dev/null"#;
+    let mut shell = tallyguard_platform::tied_command("/bin/sh");
+    shell.args(["-c", script, crate::support::BINARY, &hook]).current_dir(cells.0.scratch("."));
+    assert_ne!(run(shell.process_group(0)).code, Some(0));
+    let second = cells.run("rollout next --among main --timeout 30 -- false");
+    assert!(!second.stderr.contains("the hook failed"), "a second hook has run beside the first");
+    second.fails(3, "a hook of one that was stopped");
+}
+
+/// `/proc` shows no output for it, as for `ssh-agent`.
+#[test]
+#[should_panic = "a hook of one that was stopped"]
+fn known_issue_a_failed_hooks_daemon_that_has_closed_its_output_holds_up_no_rollout() {
+    let cells = ThreeCells::start();
+    signal_a_rollouts_group(&cells, r#"setsid sh -c 'exec >&-; "$@" > /dev/null & wait' -"#, "INT");
+    cells.run("rollout next --among main --timeout 10 -- false").fails(1, "the hook failed");
+}

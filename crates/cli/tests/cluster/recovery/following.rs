@@ -1,6 +1,7 @@
 //! Programs follow an activation with the manifests that they have, and clients keep their checks.
 
 use super::{assert_kept, load, three_nodes};
+use crate::copies::signing::edit_config;
 use crate::support::{
     BINARY, Local, Program, Signal, descendants, eventually, freeze, run, signal,
 };
@@ -119,9 +120,7 @@ fn genesis_rules_can_demand_new_manifests() {
     assert_eq!(mesh.launch("second", "kv", "60").booted().get("key").unwrap(), "value");
 }
 
-#[test]
-fn a_manifest_follows_no_older_key_until_a_newer_one_activates_again() {
-    let mesh = three_nodes();
+fn sign_with_a_newer_key(mesh: &Local) {
     mesh.operator("signer new new.key --serial 2").ok();
     for root in 1..=2 {
         let sign =
@@ -129,6 +128,12 @@ fn a_manifest_follows_no_older_key_until_a_newer_one_activates_again() {
         run(crate::support::tallyguard().args(sign.split(' ')).current_dir(mesh.scratch(""))).ok();
     }
     mesh.sign_into("first", "kv", "--signing-key new.key");
+}
+
+#[test]
+fn a_manifest_follows_no_older_key_until_a_newer_one_activates_again() {
+    let mesh = three_nodes();
+    sign_with_a_newer_key(&mesh);
     mesh.launch("first", "kv", "60").booted().put("key", "value");
     mesh.recover();
 
@@ -279,4 +284,71 @@ fn the_signing_key_halts_survivors_but_not_a_cell_that_serves() {
     assert!(logs.iter().any(|log| log["on_seat"] == 2 && log["halted"] == true), "{plan:#}");
     mesh.sign_and_apply();
     assert_kept(&mesh, &written);
+}
+
+/// A program whose calls soon give up. On a crowded machine, so may its first boots.
+fn launch_impatient(mesh: &Local) -> Program {
+    eventually("it boots", || {
+        Some(mesh.launch("first", "kv", "4")).filter(|kv| kv.boot["ok"] == true)
+    })
+}
+
+#[track_caller]
+fn assert_no_call_blames_the_majority(program: &mut Program) {
+    let answers = [(); 2].map(|()| {
+        program.send(&json!({"op": "get", "key": "key"}));
+        program.receive().unwrap_or_default()
+    });
+    let blames_it = |it: &Value| it["message"].as_str().is_some_and(|it| it.contains("majority"));
+    assert!(!answers.iter().all(blames_it), "it has not learnt of the recovery: {answers:?}");
+}
+
+#[test]
+#[should_panic = "it has not learnt of the recovery"]
+fn known_issue_a_running_program_learns_of_a_recovery_under_an_older_key() {
+    let mesh = three_nodes();
+    sign_with_a_newer_key(&mesh);
+    let mut running = launch_impatient(&mesh);
+    mesh.recover();
+    assert_no_call_blames_the_majority(&mut running);
+}
+
+#[test]
+#[should_panic = "it has not learnt of the recovery"]
+fn known_issue_an_owner_that_has_been_idle_since_its_move_learns_that_it_needs_a_new_manifest() {
+    let mesh = Local::start(|options| {
+        options.cells = vec![CellPlan::new(3, 0); 2];
+        options.recovery = RecoveryRule::WithNewManifests;
+    });
+    mesh.sign_into("first", "kv", "");
+    mesh.move_away("kv");
+    mesh.sign_into("first", "kv", "");
+    let mut idle = launch_impatient(&mesh);
+    mesh.operator("order move --volume kv --to main").ok();
+    mesh.recover();
+    assert_no_call_blames_the_majority(&mut idle);
+}
+
+#[test]
+#[should_panic = "has been recovered"]
+fn known_issue_an_idle_owner_carries_on_when_the_cell_that_it_has_left_is_recovered() {
+    let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 0); 2]);
+    mesh.sign_into("first", "kv", "");
+    let mut idle = mesh.launch("first", "kv", "60").booted();
+    mesh.move_away("kv");
+    mesh.recover();
+    assert_eq!(idle.get("key"), None);
+}
+
+#[test]
+#[should_panic = "the plan has that zone"]
+fn known_issue_a_recovery_takes_no_new_zone_beyond_ascii() {
+    let mesh = three_nodes();
+    mesh.cut_power();
+    mesh.read_logs_on(0..3);
+    let zone = format!("zone = {:?}", mesh.nodes()[0].zone);
+    edit_config(&mesh, |text| text.replacen(&zone, "zone = \"Zürich\"", 1));
+    let plan = mesh.operator("recover --cell=main plan --json");
+    assert!(!plan.stdout.contains("Zürich"), "the plan has that zone");
+    plan.fails(2, "ASCII");
 }

@@ -55,6 +55,18 @@ pub fn eventually<T>(what: &str, mut check: impl FnMut() -> Option<T>) -> T {
     }
 }
 
+/// Polls for ten seconds. It is for a known issue, whose wait is in vain at every run.
+pub fn comes_soon(mut check: impl FnMut() -> bool) -> bool {
+    let started = Instant::now();
+    while started.elapsed() < Duration::from_secs(10) {
+        if check() {
+            return true;
+        }
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    false
+}
+
 /// As a log's is when its reader hangs.
 pub fn full_pipe() -> (std::io::PipeReader, std::io::PipeWriter) {
     let (unread, log) = std::io::pipe().unwrap();

@@ -4,6 +4,7 @@ mod appends;
 mod chaos;
 mod fitness;
 mod groups;
+mod known_issues;
 mod mending;
 mod pen;
 mod revoked;

@@ -85,10 +85,20 @@ impl World {
     }
 
     pub fn with_settings(stores: usize, seed: u64, capacity: u64, periods: StorePeriods) -> Self {
+        Self::with_network(stores, seed, capacity, periods, MILLISECOND)
+    }
+
+    /// A message between two stores takes `network`.
+    pub fn with_network(
+        stores: usize,
+        seed: u64,
+        capacity: u64,
+        periods: StorePeriods,
+        network: Duration,
+    ) -> Self {
         let bed = Testbed::new(1);
         let cell = bed.paper_cell().charter;
-        let delays =
-            FleetDelays { sync: MILLISECOND, disk_jitter: 3 * MILLISECOND, network: MILLISECOND };
+        let delays = FleetDelays { sync: MILLISECOND, disk_jitter: 3 * MILLISECOND, network };
         let (mut fleet, origin) = (StoreFleet::new(delays, seed), cell.body.rules.origin());
         for store in 0..stores as u64 {
             let (machine, authority) = (bed.machine(store).key.public(), origin.authority.clone());

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Condvar;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tallyguard_copies::{Completes, FilePiece, FromStore, StoreMessage, ToStore, Vacancy};
 use tallyguard_enclave::Dir;
@@ -264,4 +265,57 @@ fn a_stalled_disk_holds_up_no_new_link_beat_or_vacancy() {
 
     store.shelf.stall([]);
     owners.iter_mut().for_each(|owner| (0..MANY_READS).for_each(|_| owner.wait_for_data()));
+}
+
+#[test]
+#[should_panic = "the sound volume's read waits"]
+fn known_issue_two_stalled_volumes_hold_up_no_other_volumes_reads() {
+    let store = RunningStore::start(3);
+    let [mut first, mut second, mut sound] = [0, 1, 2].map(|volume| store.claim(volume));
+    store.shelf.stall([first.volume, second.volume]);
+    [&mut first, &mut second].into_iter().for_each(LaunchEnd::tie_up_the_disk);
+
+    sound.read(0);
+    let (tell, told) = mpsc::channel();
+    let reader = std::thread::spawn(move || {
+        sound.wait_for_data();
+        tell.send(()).ok();
+    });
+    let has_read = told.recv_timeout(Duration::from_secs(5)).is_ok();
+    store.shelf.stall([]);
+    reader.join().unwrap();
+    assert!(has_read, "the sound volume's read waits");
+}
+
+/// The pieces are together more than one machine's share, and the last bytes of each come slowly.
+#[test]
+#[should_panic = "a link was dropped in the middle of its piece"]
+fn known_issue_a_store_drops_no_link_whose_piece_is_still_arriving() {
+    const OWNERS: usize = 160;
+    const SLOW_BYTES: usize = 400;
+    let (store, is_dropped) = (RunningStore::start(OWNERS), AtomicBool::new(false));
+    let prepare = |volume| {
+        let mut owner = store.claim(volume);
+        let piece = FilePiece {
+            file: FileName { counter: EPOCH, kind: FileKind::Checkpoint },
+            offset: 0,
+            completes: Completes::Nothing,
+            acked: None,
+            bytes: vec![1; tallyguard_copies::MAX_PIECE].into(),
+        };
+        owner.link.send(&ToStore::Append(piece).encode());
+        (owner.link.take_output(), owner.stream)
+    };
+    let send = |(bytes, mut stream): (Vec<u8>, TcpStream)| {
+        let (most, rest) = bytes.split_at(bytes.len() - SLOW_BYTES);
+        for part in [most].into_iter().chain(rest.chunks(1)) {
+            if is_dropped.fetch_or(stream.write_all(part).is_err(), Relaxed) {
+                return;
+            }
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    };
+    let owners = Vec::from_iter((0..OWNERS).map(prepare));
+    std::thread::scope(|scope| owners.into_iter().for_each(|it| _ = scope.spawn(|| send(it))));
+    assert!(!is_dropped.into_inner(), "a link was dropped in the middle of its piece");
 }

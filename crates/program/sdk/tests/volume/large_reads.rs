@@ -545,3 +545,20 @@ fn gets_that_miss_together_share_their_reads_and_each_fails_by_itself() {
     disk.change(|reads| (reads.together, reads.failure) = (Some(0), Some(ErrorKind::TimedOut)));
     assert_eq!(get_all()[..30], [const { Err(Code::Unavailable) }; 30]);
 }
+
+/// With three copies the links end with the close, and such a read then fails.
+#[test]
+#[should_panic = "the close has not waited"]
+fn known_issue_a_close_waits_for_the_reads_in_flight() {
+    let (_mesh, disk, volume) = spilled(0);
+    disk.hold();
+    let got = volume.get("a");
+    disk.wait_for(1);
+    let (tell, told) = std::sync::mpsc::channel();
+    let closer = thread::spawn(move || tell.send(volume.close().wait().is_ok()));
+    let closed_early = told.recv_timeout(Duration::from_secs(25)).ok();
+    disk.change(|reads| reads.are_held = false);
+    closer.join().unwrap().unwrap();
+    assert_eq!(closed_early, None, "the close has not waited");
+    assert_eq!(got.wait(), Ok(Some(b"old".into())));
+}

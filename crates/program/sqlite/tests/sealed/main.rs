@@ -12,6 +12,7 @@ mod fencing;
 mod futures;
 mod gate;
 mod host_files;
+mod known_issues;
 mod limits;
 mod loads;
 mod names;

@@ -1,0 +1,162 @@
+//! What stores still get wrong. Each test asserts the right outcome, and is expected to fail.
+
+use crate::world::*;
+use tallyguard_copies::{FromStore, ToStore};
+use tallyguard_protocol::record::{VolumeState, WINDOW};
+use tallyguard_protocol::store_link::LinkPeer;
+use tallyguard_store_core::StorePeriods;
+
+const MIB: usize = 1 << 20;
+
+/// Commits a segment that replaces all others.
+fn rewrite(world: &mut World, owner: &mut TestLaunch, bytes: usize) {
+    let pen = owner.pen();
+    pen.piece_length = MIB;
+    let pieces = [pen.segment(bytes, true), pen.record(10)];
+    world.commit(owner, pieces.concat());
+    world.beat(owner);
+    world.wait(SECOND / 4);
+}
+
+/// An idle volume of 8 MiB, which store 2 has lost and is about to fetch.
+fn lose_a_large_copy(world: &mut World) {
+    let mut owner = world.filled();
+    rewrite(world, &mut owner, 8 * MIB);
+    world.end(owner);
+    world.kill(2);
+    world.sabotage(2).wipe();
+    world.start(2);
+    assert!(world.run_until(2 * PERIODS.look, |it| it.fleet.shelf(2).bytes() > 0));
+}
+
+#[test]
+#[should_panic = "a dead program is said to run"]
+fn known_issue_a_store_names_no_owner_whose_beats_have_long_stopped() {
+    let mut world = World::new(3, 0);
+    // Its host has lost power, so its links do not end.
+    let _owner = world.filled();
+    world.wait(90 * SECOND);
+    let count = ToStore::Count { volume: world.volume, head: world.head() };
+    let FromStore::Counted { status, .. } = world.call(1, LinkPeer::Visitor, count) else {
+        panic!()
+    };
+    assert_eq!(status.unwrap().owner, None, "a dead program is said to run");
+}
+
+#[test]
+#[should_panic = "the pins have passed the space"]
+fn known_issue_launches_that_never_claim_take_no_volume_past_its_space() {
+    let mut world = World::new(3, 0);
+    let mut owner = world.filled();
+    for _ in 0..5 {
+        let mut boot = world.launch();
+        world.redial(&mut boot, &[ToStore::Ask { head: world.head() }]);
+        rewrite(&mut world, &mut owner, 6 * MIB);
+        let bytes = world.fleet.shelf(0).bytes();
+        assert!(bytes <= SPACE + SPACE / 8 + MIB as u64, "the pins have passed the space: {bytes}");
+    }
+}
+
+#[test]
+#[should_panic = "the retired volume keeps its room"]
+fn known_issue_a_new_volume_gets_the_room_of_one_that_was_just_retired() {
+    let mut world = World::with_settings(3, 0, SPACE, StorePeriods::default());
+    let owner = world.filled();
+    world.end(owner);
+    world.wait(300 * SECOND);
+    world.mesh = VolumeState::Destroyed;
+    let is_admitted = (0..10).any(|_| {
+        let launch = world.manifest("new", 0, SPACE);
+        let link = world.connect(0, LinkPeer::Program(launch.into())).unwrap();
+        world.wait(SECOND);
+        world.is_open(link)
+    });
+    assert!(is_admitted, "the retired volume keeps its room");
+}
+
+#[test]
+#[should_panic = "the first drained host keeps its copy"]
+fn known_issue_a_drained_host_deletes_its_copy_though_a_second_drain_soon_follows() {
+    let mut world = World::new(5, 0);
+    for (hosts, number) in [[0, 1, 2], [3, 1, 2], [3, 4, 2]].into_iter().zip(1..) {
+        world.group = (hosts.into(), number);
+        let owner = world.filled();
+        world.end(owner);
+    }
+    world.wait(20 * PERIODS.look);
+    assert_eq!(world.fleet.shelf(1).bytes(), 0);
+    assert_eq!(world.fleet.shelf(0).bytes(), 0, "the first drained host keeps its copy");
+}
+
+#[test]
+#[should_panic = "no spare has stood in"]
+fn known_issue_a_spare_stands_in_for_a_home_whose_disk_is_dead() {
+    let mut world = World::new(6, 0);
+    let owner = world.filled();
+    world.end(owner);
+    let home = world.homes[0];
+    world.sabotage(home).wipe();
+    world.fleet.shelf(home).set_full(true);
+    assert!(world.mends((home + 3) % 6, 10 * PERIODS.stand_in), "no spare has stood in");
+}
+
+#[test]
+#[should_panic = "the spares lack some volumes"]
+fn known_issue_spares_are_called_for_every_one_of_many_volumes() {
+    const VOLUMES: u64 = 700;
+    // One round of calls lies between two offers, and not sixteen, so a sixteenth of the volumes shows it.
+    let periods = StorePeriods { look: PERIODS.stand_in / 8, ..PERIODS };
+    let mut world = World::with_settings(6, 0, u64::MAX, periods);
+    [2, 5].into_iter().for_each(|store| world.kill(store));
+    let survivors = [0, 1, 3, 4];
+    for volume in 0..VOLUMES {
+        let launch = world.manifest(&volume.to_string(), 0, SPACE);
+        for store in survivors {
+            let link = world.connect(store, LinkPeer::Program(launch.clone().into())).unwrap();
+            world.fleet.disconnect(world.now, store, link);
+        }
+    }
+    world.wait(4 * periods.stand_in);
+    let kept = survivors.map(|store| world.fleet.core(store).unwrap().census().reserved / SPACE);
+    assert_eq!(kept, [VOLUMES; 4], "the spares lack some volumes");
+}
+
+#[test]
+#[should_panic = "it waits for each piece"]
+fn known_issue_a_distant_store_fetches_many_pieces_in_a_round_trip() {
+    let round_trip = SECOND / 5;
+    let mut world = World::with_network(3, 0, u64::MAX, PERIODS, round_trip / 2);
+    lose_a_large_copy(&mut world);
+    assert!(world.mends(2, 12 * round_trip), "it waits for each piece");
+}
+
+#[test]
+#[should_panic = "it stays with the slow peer"]
+fn known_issue_a_store_mends_from_a_quick_peer_and_not_from_a_slow_one() {
+    for slow in [0, 1] {
+        let mut world = World::new(3, 0);
+        lose_a_large_copy(&mut world);
+        let has_mended = (0..10).any(|_| {
+            world.fleet.stall_disk(slow, world.now + SECOND * 3 / 2);
+            world.mends(2, SECOND * 3 / 2)
+        });
+        assert!(has_mended, "it stays with the slow peer");
+    }
+}
+
+#[test]
+#[should_panic = "the store indexes records without end"]
+fn known_issue_a_store_takes_no_records_far_beyond_the_last_ack() {
+    let mut world = World::new(3, 0);
+    let mut owner = world.filled();
+    let link = owner.links[0].unwrap();
+    // Checking each receipt against the shelf would take the square of the time.
+    world.sabotage(0);
+    for _ in 0..3 * WINDOW / 512 {
+        let pieces = Vec::from_iter((0..512).flat_map(|_| owner.pen().record(1)));
+        pieces.into_iter().for_each(|piece| world.send(0, link, ToStore::Append(piece)));
+        world.wait(SECOND / 10);
+    }
+    let last = owner.pen().digest;
+    assert!(!world.receipts(&owner, last).contains(&0), "the store indexes records without end");
+}

@@ -1,0 +1,154 @@
+//! Where sealed SQLite still fails or stalls. Each test asserts the right outcome, and is expected to fail.
+
+use crate::other_versions::{FOUND, new_volume, with_wrong_index};
+use crate::*;
+use std::io::{self, ErrorKind};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Barrier};
+use tallyguard_sdk::protocol::Hash;
+use tallyguard_sdk::{Completion, Disk, DiskOp, FileName, SpillLimits};
+
+#[derive(Default)]
+struct Troubles {
+    /// It says that it has no room, though it takes every write.
+    seems_full: AtomicBool,
+    /// It says that it has room, and refuses each append that would pass so many bytes in all.
+    quota: Option<usize>,
+    reads_time_out: AtomicBool,
+    timeouts: AtomicUsize,
+}
+
+#[derive(Clone, Default)]
+struct TroubledDisk(MemoryDisk, Arc<Troubles>);
+
+fn used(disk: &MemoryDisk) -> usize {
+    disk.files().0.values().map(Vec::len).sum()
+}
+
+impl Disk for TroubledDisk {
+    fn submit(&self, op: DiskOp, done: Completion) {
+        match (&op, self.1.quota) {
+            (DiskOp::Append { bytes, .. }, Some(quota)) if used(&self.0) + bytes.len() > quota => {
+                std::thread::spawn(|| done.finish(Err(ErrorKind::QuotaExceeded.into())));
+            }
+            _ => self.0.submit(op, done),
+        }
+    }
+
+    fn room(&self) -> u64 {
+        if self.1.seems_full.load(SeqCst) { 0 } else { u64::MAX }
+    }
+
+    fn read_block(
+        &self,
+        file: FileName,
+        offset: u32,
+        length: u32,
+        hash: Hash,
+    ) -> io::Result<Vec<u8>> {
+        if self.1.reads_time_out.load(SeqCst)
+            && std::thread::current().name() != Some("volume-merge")
+        {
+            self.1.timeouts.fetch_add(1, SeqCst);
+            return Err(ErrorKind::TimedOut.into());
+        }
+        self.0.read_block(file, offset, length, hash)
+    }
+}
+
+fn launch(mesh: &MemoryMesh, disk: &TroubledDisk, spills: SpillLimits) -> Volume {
+    let options = Options { timeout: 10 * PATIENT, spills, cache_bytes: 0, ..Options::default() };
+    let volume = blocking::Volume::open(mesh.launch("v"), disk.clone(), mesh.link(), options);
+    volume.unwrap().pipelined().clone()
+}
+
+fn connect(volume: &Volume) -> Connection {
+    tallyguard_sqlite::open(volume, NAME).unwrap()
+}
+
+/// A query with so many rows of 64 KiB.
+fn large_rows(count: usize) -> String {
+    format!(
+        "WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {count})
+         SELECT random() AS k, randomblob(1 << 16) AS v FROM n"
+    )
+}
+
+#[test]
+#[should_panic = "the refusal has outlasted its statement"]
+fn known_issue_a_refused_temporary_table_leaves_the_others_readable() {
+    let (mesh, disk) = (MemoryMesh::new(1), TroubledDisk::default());
+    disk.1.seems_full.store(true, SeqCst);
+    let db = connect(&launch(&mesh, &disk, SpillLimits::DEFAULT));
+    db.execute_batch("CREATE TEMP TABLE basket AS SELECT 1 AS item").unwrap();
+    let refusal = failure(&db, &format!("CREATE TEMP TABLE copy AS {}", large_rows(2000)));
+    assert_eq!(refusal.code(), Code::TooLarge, "{refusal}");
+    let item = db.query_row("SELECT item FROM basket", [], |row| row.get::<_, i64>(0));
+    assert_eq!(item, Ok(1), "the refusal has outlasted its statement");
+}
+
+#[test]
+#[should_panic = "too many earlier writes still wait"]
+fn known_issue_large_sorts_wait_for_each_other_on_a_slow_disk() {
+    const SORTS: usize = 8;
+    let (mesh, disk) = (MemoryMesh::new(1), TroubledDisk::default());
+    let (volume, start) = (launch(&mesh, &disk, SpillLimits::DEFAULT), Barrier::new(SORTS + 1));
+    let rows = Arc::new(AtomicUsize::new(0));
+    let sort = || {
+        let (db, rows) = (connect(&volume), rows.clone());
+        db.create_scalar_function("counted", 0, false, move |_| {
+            Ok(rows.fetch_add(1, SeqCst) as i64)
+        })
+        .unwrap();
+        start.wait();
+        start.wait();
+        let sorted = format!("{} ORDER BY k, counted() LIMIT -1 OFFSET 799", large_rows(800));
+        db.run(&sorted, &[]).map(drop)
+    };
+    let outcomes = std::thread::scope(|scope| {
+        let sorts = [(); SORTS].map(|()| scope.spawn(sort));
+        start.wait();
+        let stopped = disk.0.files();
+        start.wait();
+        // The disk rests until they have made more than memory and the backlog hold, and get no further.
+        let mut before = 0;
+        while before < 1600 || before != rows.load(SeqCst) {
+            before = rows.load(SeqCst);
+            std::thread::sleep(Duration::from_secs(2));
+        }
+        drop(stopped);
+        sorts.map(|sort| sort.join().unwrap())
+    });
+    outcomes.into_iter().for_each(|outcome| outcome.unwrap_or_else(|error| panic!("{error}")));
+}
+
+#[test]
+#[should_panic = "it has waited for page after page"]
+fn known_issue_an_integrity_check_ends_at_its_first_read_that_times_out() {
+    let (mesh, disk) = (MemoryMesh::new(1), TroubledDisk::default());
+    let spills = SpillLimits::scaled_to(64 << 10);
+    let first = launch(&mesh, &disk, spills);
+    connect(&first).execute_batch("CREATE TABLE t (v)").unwrap();
+    (0..20).for_each(|_| connect(&first).execute_batch(&fill(30, 1000)).unwrap());
+    first.close().wait().unwrap();
+
+    let db = connect(&launch(&mesh, &disk, SpillLimits::DEFAULT));
+    assert_eq!(one::<i64>(&db, "SELECT rowid FROM t LIMIT 1"), 1);
+    disk.1.reads_time_out.store(true, SeqCst);
+    assert_eq!(failure(&db, "PRAGMA integrity_check").code(), Code::Unavailable);
+    let timeouts = disk.1.timeouts.load(SeqCst);
+    assert!(timeouts < 10, "it has waited for page after page: {timeouts}");
+}
+
+#[test]
+#[should_panic = "quota exceeded"]
+fn known_issue_a_quota_ends_no_instance_that_would_rebuild_an_index() {
+    let (mesh, files) = (MemoryMesh::new(1), MemoryDisk::default());
+    let earlier = new_volume(&mesh, &files);
+    store(&earlier, NAME, &with_wrong_index("", 4000, 900, 3_040_001));
+    earlier.close().wait().unwrap();
+    let troubles = Troubles { quota: Some(used(&files) + (1 << 20)), ..Troubles::default() };
+    let disk = TroubledDisk(files, troubles.into());
+    let db = connect(&launch(&mesh, &disk, SpillLimits::DEFAULT));
+    assert_eq!(one::<i64>(&db, &FOUND.replace("INDEXED BY i", "")), 4000);
+}
