@@ -152,30 +152,42 @@ fn a_close_does_not_fail_for_stores_that_cannot_take_its_proof() {
 }
 
 /// Zone 0 is drained from host 0 to host 3, and the writes of hosts 3 and 1 are lost with that drain.
+fn boot_after_a_lost_drain(world: &mut CopiesWorld, is_briefed: bool) -> Checked {
+    let [first, second] = [(1, [0, 1, 2]), (2, [3, 1, 2])].map(|it| signed_for(it.0, &it.1));
+    let changed = first.group().zones_changed_by([second.group()]);
+    let changed_zones = [(first.group_id().hash, changed)].into();
+    let briefing = HostBriefing { changed_zones, ..HostBriefing::default() };
+    world.volume = first.clone();
+    let owner = world.write_alone(1)?;
+    world.kill(owner);
+    let old = world.mesh.record;
+    [0, 2].into_iter().for_each(|host| world.stop_store(host, world.now + ms(10_000)));
+
+    (world.volume, world.expects_an_alarm) = (second, true);
+    let owner = world.boot(1)?;
+    (0..3).try_for_each(|_| world.write(owner))?;
+    world.kill(owner);
+    [1, 3].into_iter().for_each(|host| world.stop_store(host, FOR_GOOD));
+    world.recover(old);
+    world.run_for(ms(10_500))?;
+    if is_briefed {
+        world.stores.brief(2, &briefing);
+    }
+    world.volume = first;
+    world.expect_refusal(2, Code::Unavailable)
+}
+
 #[test]
 fn a_drained_zone_does_not_vouch_for_a_recovered_head() {
-    holds_on_six(&[Bug::DrainedZoneCountsAsWhole], "ended None", |world| {
-        let [first, second] = [(1, [0, 1, 2]), (2, [3, 1, 2])].map(|it| signed_for(it.0, &it.1));
-        let changed = first.group().zones_changed_by([second.group()]);
-        let changed_zones = [(first.group_id().hash, changed)].into();
-        let briefing = HostBriefing { changed_zones, ..HostBriefing::default() };
-        world.volume = first.clone();
-        let owner = world.write_alone(1)?;
-        world.kill(owner);
-        let old = world.mesh.record;
-        [0, 2].into_iter().for_each(|host| world.stop_store(host, world.now + ms(10_000)));
-
-        (world.volume, world.expects_an_alarm) = (second, true);
-        let owner = world.boot(1)?;
-        (0..3).try_for_each(|_| world.write(owner))?;
-        world.kill(owner);
-        [1, 3].into_iter().for_each(|host| world.stop_store(host, FOR_GOOD));
-        world.recover(old);
-        world.run_for(ms(10_500))?;
-        world.stores.brief(2, &briefing);
-        world.volume = first;
-        world.expect_refusal(2, Code::Unavailable)
+    holds_on_six(&[Bug::DrainedZoneCountsAsWhole], "ended None", |it| {
+        boot_after_a_lost_drain(it, true)
     });
+}
+
+#[test]
+#[should_panic = "a boot ended None"]
+fn known_issue_nor_does_one_whose_stores_have_not_heard_of_the_drain() {
+    holds_on_six(&[], "", |world| boot_after_a_lost_drain(world, false));
 }
 
 #[test]
