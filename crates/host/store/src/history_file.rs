@@ -352,4 +352,14 @@ mod tests {
             assert!(read(scratch.path()).is_err());
         }
     }
+
+    #[test]
+    #[should_panic(expected = "the backup passes for the store's own files")]
+    fn known_issue_a_backup_is_a_new_disk_though_a_plain_cp_restores_it_over_a_killed_store() {
+        let scratch = tempfile::tempdir().unwrap();
+        used(scratch.path());
+        let path = scratch.path().join(HISTORY);
+        fs::write(&path, fs::read(&path).unwrap()).unwrap();
+        assert!(read(scratch.path()).is_err(), "the backup passes for the store's own files");
+    }
 }
