@@ -31,7 +31,7 @@ the room that the disk or the signed space reports. Whatever a rewrite has not f
 | How does a write wait for room? | Hold it in memory. Hold each refusal until there is room. Hold only a launch's first answer. | The last. A write in memory cannot be taken back, and reads would wait behind it. Held refusals would delay the answers that follow them. A launch that lives on merges anyway. |
 | How is the capacity known? | Count down from the disk's last answer, as in 0.7. Keep a ledger of the files, and take an answer as bounds. | The ledger. An answer is measured while appends and removals are under way, so it was wrong by up to a transaction. |
 | How does a small volume ask? | On the threads of large volumes. After a disk operation, on the thread that ran it. | The latter, so that an idle volume still has no thread of its own. |
-| How is a hidden quota found? | Hold the checkpoint's room at all times. Take 256 MiB for a moment. | The latter, at a launch's first write and after each 32 MiB of growth. |
+| How is a hidden quota found? | Hold the checkpoint's room at all times. Take it for a moment. | The latter, at a boot and after each 8 MiB of growth. [To take 256 MiB](bugs/Z621-volumes-under-one-quota-ended-each-other.md) ended the volumes that shared the quota. |
 | What keeps others from the reserve? | Write over replaced segments. Stop merges while the reserve is short. Take room back at once, and pause after a step that lost some. | The last. The first destroys backups that are hard links, and the second wedges a volume that has filled its own disk. |
 
 ## What failed
@@ -52,4 +52,10 @@ keys and with SQL: on tmpfs, ext4, XFS and Btrfs, under a quota, and in signed s
 
 ## Cost
 
-A volume with no segments can fill a little under half of its disk, where release 0.7 went on until it was stuck.
+A volume with no segments can fill a little under half of its disk, where release 0.7 went on until it was stuck. These are the MiB of values that the random runs held when they were full:
+
+| Room | `kv` | `sql` |
+|---|---|---|
+| 24 MiB of tmpfs, ext4 or XFS | 10 | 9 |
+| 340 MiB of those, or of a quota | 283 | 270 |
+| 100 MiB of signed space | 81 | 77 |

@@ -249,3 +249,72 @@ fn known_issue_a_tiny_volume_deletes_though_others_have_taken_every_block() {
         "it could not delete"
     );
 }
+
+fn put(key: impl ToString, length: usize) -> Value {
+    json!({"op": "put", "key": key.to_string(), "value": "x".repeat(length)})
+}
+
+#[test]
+fn a_full_volume_overwrites_its_keys_with_many_writes_in_flight() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let Some(small) = SmallDisk::mount(&mesh.scratch("small"), 40) else { return };
+    let mut kv = mesh.kv("v", &small.path.join("disk")).booted();
+    let keys = (0..).take_while(|key| kv.call(put(key, 100_000))["error"] != "too_large").count();
+    for round in 0..10 {
+        (0..60).for_each(|key| _ = kv.send(&put((60 * round + key) % (keys - 10), 100_000)));
+        for answer in Vec::from_iter((0..60).map(|_| kv.receive().unwrap())) {
+            assert!(answer["ok"] == true || answer["error"] == "unavailable", "{answer}");
+        }
+    }
+}
+
+#[test]
+fn the_first_write_after_room_has_come_back_is_taken() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let Some(small) = SmallDisk::mount(&mesh.scratch("small"), 40) else { return };
+    let launch = || mesh.kv("v", &small.path.join("disk")).booted();
+    let mut kv = launch();
+    (0..50).for_each(|key| assert_eq!(kv.call(put(key, 100_000))["ok"], true));
+    kv.finish();
+    small.fill();
+    let mut kv = launch();
+    small.make_room();
+    kv.put("new", "value");
+}
+
+#[test]
+fn the_last_deletion_lands_with_the_last_of_the_reserve() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let Some(small) = SmallDisk::mount(&mesh.scratch("small"), 20) else { return };
+    let launch =
+        || Program::start(&mut mesh.run_command("sql", "v", &small.path.join("disk"))).booted();
+    let execute = |sql: &mut Program, text: &str| sql.call(json!({"op": "execute", "sql": text}));
+    let mut sql = launch();
+    assert_eq!(execute(&mut sql, "create table t as select randomblob(3000000)")["ok"], true);
+    sql.finish();
+    let reserve = std::fs::File::options().write(true).open(small.path.join("disk/reserve"));
+    reserve.unwrap().set_len(200 << 10).unwrap();
+    small.fill();
+    let mut sql = launch();
+    for text in ["drop table t", "create table u (v)"] {
+        let answer = eventually("it has an answer", || {
+            Some(execute(&mut sql, text)).filter(|it| it["error"] != "unavailable")
+        });
+        assert_eq!(answer["ok"], true, "{text}: {answer}");
+    }
+}
+
+#[test]
+fn small_volumes_under_one_quota_leave_each_other_its_room() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let Some(small) = SmallDisk::with_a_quota(&mesh.scratch("small"), 200) else { return };
+    let live = |mut command: Command| {
+        for keys in [15, 3, 3, 3, 3, 3, 3, 3] {
+            let mut kv = Program::start(command.env("TALLYGUARD_TIMEOUT", "60")).booted();
+            (0..keys).for_each(|key| _ = kv.put(&key.to_string(), &"x".repeat(100_000)));
+            assert_eq!(kv.finish(), Some(0));
+        }
+    };
+    let commands = ["a", "b", "c", "d"].map(|it| mesh.run_command("kv", it, &small.path.join(it)));
+    std::thread::scope(|threads| _ = commands.map(|command| threads.spawn(move || live(command))));
+}

@@ -20,6 +20,14 @@ pub struct TimedRule {
     period: u64,
 }
 
+pub(crate) fn prefix_of(kind: &str, name: &str) -> String {
+    format!("{PREFIX}{:.16}/", Hash::of("tallyguard timed rule", &(kind, name)))
+}
+
+pub(crate) fn key_under(prefix: &str, account: &[u8]) -> String {
+    format!("{prefix}{:.32}", Hash::of("tallyguard timed account", account))
+}
+
 impl TimedRule {
     /// Takes up the waits that earlier launches have left.
     pub fn new(clock: &Clock, kind: &str, name: &str, period: Duration) -> Result<Self, Error> {
@@ -27,7 +35,7 @@ impl TimedRule {
             return Err(Error::BadRequest(format!("the {kind} {name:?} must last some time")));
         }
         let period = period.as_secs().saturating_add((period.subsec_nanos() > 0).into());
-        let prefix = format!("{PREFIX}{:.16}/", Hash::of("tallyguard timed rule", &(kind, name)));
+        let prefix = prefix_of(kind, name);
         let rule = Self { clock: clock.clone(), prefix, period };
         // This only sets the agenda, so it needs no confirmation.
         let has_records = rule.volume().read_unconfirmed(|view| rule.resume(view))??;
@@ -63,7 +71,7 @@ impl TimedRule {
 
     /// Hashed, so that an account's name may have any length.
     pub fn key(&self, account: &[u8]) -> String {
-        format!("{}{:.32}", self.prefix, Hash::of("tallyguard timed account", account))
+        key_under(&self.prefix, account)
     }
 
     pub fn ask_for_stamp(&self, key: String) {

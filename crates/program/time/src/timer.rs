@@ -1,8 +1,10 @@
 use crate::clock::Clock;
-use crate::rule::TimedRule;
+use crate::rule::{TimedRule, key_under, prefix_of};
 use crate::tally::SpendTally;
 use std::time::Duration;
 use tallyguard_sdk::{Error, Transaction, View};
+
+const KIND: &str = "timer";
 
 /// A wait for each account, which a program starts and reads inside its own transactions.
 #[derive(Clone)]
@@ -25,7 +27,7 @@ impl Timer {
     /// # Errors
     /// [`Error::BadRequest`] if `duration` is zero, or the error that has ended the instance.
     pub fn new(clock: &Clock, name: &str, duration: Duration) -> Result<Self, Error> {
-        TimedRule::new(clock, "timer", name, duration).map(Self)
+        TimedRule::new(clock, KIND, name, duration).map(Self)
     }
 
     /// Starts the wait afresh, from the time at which `tx` is acked.
@@ -61,6 +63,19 @@ impl Timer {
     /// Those of [`Transaction::delete`].
     pub fn clear(&self, tx: &mut Transaction, account: impl AsRef<[u8]>) -> Result<(), Error> {
         self.0.clear(tx, account.as_ref())
+    }
+
+    /// Like [`Self::clear`] of the timer `name`, for a launch that has no clock.
+    ///
+    /// # Errors
+    /// Those of [`Transaction::delete`].
+    pub fn clear_stored(
+        tx: &mut Transaction,
+        name: &str,
+        account: impl AsRef<[u8]>,
+    ) -> Result<(), Error> {
+        let key = key_under(&prefix_of(KIND, name), account.as_ref());
+        if tx.get(&key).is_some() { tx.delete(key) } else { Ok(()) }
     }
 
     /// Like all that a view shows, it is true only once the call has succeeded.

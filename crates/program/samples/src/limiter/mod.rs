@@ -25,6 +25,7 @@ use turns::{AccountQueues, lock};
 
 /// One charge takes at most one of so many shares of what is left, rounded up. A crash wastes no more.
 const SHARES: u32 = 16;
+const TIMER: &str = "lock";
 
 #[derive(Deserialize)]
 #[serde(tag = "op", rename_all = "snake_case", deny_unknown_fields)]
@@ -74,7 +75,7 @@ enum ChargeOutcome {
 pub fn boot() -> Result<(PinLimiter, ServiceLaunch), Error> {
     let LimiterArgs { lockout, service } = args::own()?;
     let launch = ServiceLaunch::boot(service, lockout.is_some())?;
-    let timer = launch.clock.as_ref().zip(lockout).map(|(clock, it)| Timer::new(clock, "lock", it));
+    let timer = launch.clock.as_ref().zip(lockout).map(|(clock, it)| Timer::new(clock, TIMER, it));
     Ok((PinLimiter::new(launch.volume.clone(), timer.transpose()?), launch))
 }
 
@@ -187,6 +188,8 @@ impl PinLimiter {
             charged.save(tx, name)?;
             match &self.lockout {
                 Some(lockout) if charged.account.remaining == 0 => lockout.start(tx, name)?,
+                // A timer that an earlier launch left would end a later lockout at once.
+                None if charged.account.remaining == 0 => Timer::clear_stored(tx, TIMER, name)?,
                 _ => self.clear_timer(tx, name)?,
             }
             Ok::<_, Error>(ChargeOutcome::Charged(charged))

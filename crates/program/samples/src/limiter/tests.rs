@@ -160,6 +160,21 @@ fn a_right_last_guess_leaves_no_lockout_behind() {
 }
 
 #[test]
+fn nor_does_it_for_a_lock_by_a_launch_with_no_lockout() {
+    let mesh = MemoryMesh::new(0);
+    let volume = enrolled(&mesh, &MemoryDisk::default(), Duration::from_secs(120)).volume;
+    let relay = TimeRelay::open().unwrap();
+    relay.play(TimeTrick::Hold);
+    let (timed, plain) =
+        (with_a_lockout(volume.clone(), &relay), PinLimiter::new(volume.clone(), None));
+    for (limiter, last) in [(&timed, "1234"), (&plain, "0")] {
+        ["0", "0", last].iter().for_each(|pin| drop(block_on(limiter.guess("a", pin)).unwrap()));
+    }
+    let timer = volume.read(|view| timed.lockout.as_ref().unwrap().state(view, "a"));
+    assert_eq!(timer.wait().unwrap(), Ok(TimerState::Unset));
+}
+
+#[test]
 fn a_full_volume_spends_no_attempt_and_still_ends_a_lockout_in_time() {
     let mesh = MemoryMesh::new(0);
     let volume = enrolled(&mesh, &MemoryDisk::default(), Duration::from_secs(120)).volume;

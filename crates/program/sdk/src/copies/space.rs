@@ -29,7 +29,7 @@ impl SignedSpace {
 
     /// Takes the room for an append, and gives the answer that a directory of this size would.
     pub fn grow(&mut self, file: FileName, bytes: u64) -> DiskResult {
-        let left = if file.kind == FileKind::Log { 0 } else { KEPT_FOR_LOGS.min(self.quota / 32) };
+        let left = if file.is_segment() { KEPT_FOR_LOGS.min(self.quota / 32) } else { 0 };
         if bytes + left > self.room() {
             let why =
                 format!("the volume's files would pass its signed space of {} bytes", self.quota);

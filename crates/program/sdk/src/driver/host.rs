@@ -62,6 +62,12 @@ pub trait Disk: Send + Sync + 'static {
         u64::MAX
     }
 
+    /// The room that others have left since the last [`Self::room`], if that is much. It is asked before a write is
+    /// refused. The volume's lock is held, so it must not block.
+    fn room_gained(&self) -> u64 {
+        0
+    }
+
     /// Reads part of a segment whose last append has been answered, and blocks until it has. Any number of
     /// threads call it at once, none with the volume's lock. `hash` is BLAKE3 of the right bytes, so that a
     /// disk with several copies can choose. The volume checks it too.

@@ -147,7 +147,7 @@ impl Driver {
     }
 
     fn join(
-        instance: Instance,
+        mut instance: Instance,
         credentials: Credentials,
         disk: Option<Arc<dyn Disk>>,
         mut link: impl Link,
@@ -155,6 +155,9 @@ impl Driver {
     ) -> Result<Arc<Self>, Error> {
         check_process()?;
         DefaultPlatform::report_opening();
+        if let Some(disk) = disk.as_ref().map(Arc::downgrade) {
+            instance.look_for_room_with(move || disk.upgrade().map_or(0, |it| it.room_gained()));
+        }
         let state = BodyLock::new(DriverState {
             instance,
             credentials: Some(Arc::new(credentials)),

@@ -62,6 +62,7 @@ impl Log {
         entries: impl Iterator<Item = KeyChange<'a>> + Clone,
         erases: bool,
         store: &Store,
+        room_gained: &dyn Fn() -> u64,
     ) -> Result<(), Error> {
         let added = TableSize::of(entries.clone());
         let length = added.bytes as usize;
@@ -95,13 +96,20 @@ impl Log {
             None => it.is_worth(length),
         };
         let shortfall = rule.shortfall(write);
-        if shortfall == 0 || deletion.as_ref().is_some_and(is_the_way_out) {
+        let may_delete = deletion.as_ref().is_some_and(is_the_way_out);
+        if shortfall == 0 || may_delete && rule.leaves_a_way_out(write) {
             self.room.refused.take_if(|_| !write.is_deletion);
             return Ok(());
         }
+        if self.room.capacity.is_settled()
+            && let gain @ 1.. = room_gained()
+        {
+            self.room.capacity.note_gain(gain);
+            return self.admit(entries, erases, store, &|| 0);
+        }
         self.room.refused = Some(WriteSize { table: added, ..write });
         let makes_room = self.make_room(&rule, write, store);
-        Err(self.room.refuse(shortfall, makes_room))
+        Err(self.room.refuse(shortfall, makes_room, may_delete))
     }
 
     /// Calls for any rewrite that could make room for `write`. Returns whether there is one.
@@ -273,8 +281,12 @@ impl Log {
         let snapshot = if self.checkpointing { self.room.snapshot_bytes } else { 0 };
         let largest = snapshot.max(rule.table.bytes).max(oldest.table_bytes as u64);
         let is_past_the_ceiling = bytes > 0 && chain as u64 > rule.ceiling(largest);
+        // In a volume that is already too full, a checkpoint may fail by a hair, and the deletions with it.
+        let is_too_full = rule.chain > rule.ceiling(largest);
+        let logged = RoomRule { chain: chain as u64, ..rule };
         (is_past_the_budget || is_past_the_ceiling)
             && rule.rewrite_fits()
+            && !(oldest.only_deletes && is_too_full && logged.rewrite_fits())
             // One advance could not cover more.
             && newest.last - oldest.first + 1 < WINDOW
     }

@@ -39,9 +39,10 @@ impl Instance {
         &mut self,
         ran: Result<(T, Changes), E>,
     ) -> Result<(Result<T, E>, Ticket), Error> {
-        let (owner, bare) = self.taking_writes()?;
+        self.taking_writes()?;
         let result = ran.and_then(|(value, changes)| {
-            owner.log.admit(changes.entries(), changes.erases, &owner.store)?;
+            self.admit(changes.entries(), changes.erases)?;
+            let (owner, bare) = self.serving()?;
             Ok((value, owner.commit(changes, bare)))
         });
         let wrote = matches!(result, Ok((_, true)));
@@ -52,8 +53,9 @@ impl Instance {
 
     /// Like [`Self::transact`] with a body that only makes `change`, which is then not copied first.
     pub(crate) fn set(&mut self, change: KeyChange) -> Result<(Result<(), Error>, Ticket), Error> {
-        let (owner, bare) = self.taking_writes()?;
-        let fits = owner.log.admit(std::iter::once(change), false, &owner.store);
+        self.taking_writes()?;
+        let fits = self.admit(std::iter::once(change), false);
+        let (owner, bare) = self.serving()?;
         let result = fits.map(|()| owner.commit_one(change, bare));
         self.begin_to_make_room();
         let kind = if result.is_ok() { CallKind::Write } else { CallKind::Read };

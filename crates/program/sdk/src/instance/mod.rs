@@ -172,6 +172,8 @@ pub struct Instance {
     /// How many keys and bytes the boot found.
     found: (usize, usize),
     told: ToldNews,
+    /// See [`Disk::room_gained`](crate::Disk::room_gained).
+    room_gained: Option<Box<dyn Fn() -> u64 + Send + Sync>>,
     disk_waits: disk_stall::DiskWaits,
 }
 
@@ -201,6 +203,7 @@ impl Instance {
             storage,
             found: (0, 0),
             told: ToldNews::default(),
+            room_gained: None,
             disk_waits,
         };
         instance.drive();

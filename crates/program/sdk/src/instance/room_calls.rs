@@ -4,13 +4,15 @@ use super::room::VolumeRoom;
 use super::{Instance, Storage};
 use crate::Error;
 use crate::disk::KEPT_FOR_DELETIONS;
+use crate::format::entry::KeyChange;
 
 impl Instance {
     /// Whether it wants one more [`Self::note_room`]. Ask after [`Self::next_news`].
     pub fn take_room_request(&mut self) -> bool {
         self.room().is_some_and(|room| {
-            room.is_in_a_hurry = false;
-            room.capacity.take_request()
+            let asks = room.capacity.take_request();
+            room.is_in_a_hurry &= !asks;
+            asks
         })
     }
 
@@ -41,6 +43,21 @@ impl Instance {
         let room = owner.log.rule(&owner.store).room_for_writes();
         Ok(room.saturating_sub(if owner.log.layers.is_none() { KEPT_FOR_DELETIONS } else { 0 })
             as usize)
+    }
+
+    pub(crate) fn look_for_room_with(&mut self, gained: impl Fn() -> u64 + Send + Sync + 'static) {
+        self.room_gained = Some(Box::new(gained));
+    }
+
+    /// The disk's last answer can be of any age, so no write is refused before a look for room that has come since.
+    pub(super) fn admit<'a>(
+        &mut self,
+        entries: impl Iterator<Item = KeyChange<'a>> + Clone,
+        erases: bool,
+    ) -> Result<(), Error> {
+        let Storage::Owning(owner) = &mut self.storage else { return self.bare.check_serving() };
+        let gained = || self.room_gained.as_ref().map_or(0, |gained| gained());
+        owner.log.admit(entries, erases, &owner.store, &gained)
     }
 
     /// Starts what a refused write has called for, before its ticket is taken. Its answer then waits for that record.

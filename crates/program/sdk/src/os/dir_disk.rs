@@ -86,6 +86,10 @@ impl Disk for DirDisk {
         self.files.room()
     }
 
+    fn room_gained(&self) -> u64 {
+        self.files.room_gained()
+    }
+
     fn read_block(&self, file: FileName, offset: u32, length: u32, _: Hash) -> io::Result<Vec<u8>> {
         self.files.read_block(file, offset, length)
     }

@@ -217,6 +217,11 @@ impl Directory {
         self.room.measure(&self.dir, self.segments.get().is_none())
     }
 
+    /// For [`crate::Disk::room_gained`].
+    pub fn room_gained(&self) -> u64 {
+        self.room.take_gain(&self.dir)
+    }
+
     /// For [`crate::Disk::read_block`].
     ///
     /// # Errors
@@ -355,7 +360,7 @@ impl Directory {
         write: impl FnMut() -> io::Result<T>,
     ) -> io::Result<T> {
         let spending =
-            if name.kind == FileKind::Log { Spending::OnALog } else { Spending::OnARewrite };
+            if name.kind == FileKind::Log { Spending::OnALog } else { Spending::OnACheckpoint };
         self.room.reserve.spend_on(&self.dir, spending(bytes), write)
     }
 

@@ -34,9 +34,14 @@ const PROBE_BYTES: u64 = 256 << 20;
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// It takes no more than this share of a disk that others may need.
 const PROBE_SHARE: u64 = 4;
-/// A volume whose reserve has no room for its rewrites looks for a quota again once it has grown by this much.
-const PROBED_GROWTH: u64 = 32 << 20;
-
+/// A volume with no segments holds no room for its rewrites, so it looks for a quota each time that it has grown by
+/// this much. It tries only for a checkpoint and some writes, since others may share that quota.
+const PROBED_GROWTH: u64 = 8 << 20;
+const PROBED_WRITES: u64 = 24 << 20;
+/// Another volume's probe takes a shared quota for less than this many pauses.
+const QUOTA_TRIES: u32 = 25;
+const QUOTA_PAUSE: Duration = Duration::from_millis(10);
+/// What such a volume keeps of a file that it finds.
 const MOST_INHERITED: u64 = 2 << 20;
 
 /// A limit that the file system does not report.
@@ -69,6 +74,8 @@ pub(super) struct ReserveFile {
 #[derive(Clone, Copy)]
 pub(super) enum Spending {
     OnALog(usize),
+    OnACheckpoint(usize),
+    /// A segment may fail and be made again, so it leaves something for the logs.
     OnARewrite(usize),
 }
 
@@ -102,7 +109,7 @@ impl ReserveFile {
             Some(wanted) if self.is_short.load(Relaxed) => {
                 let _changing = lock(&self.changing);
                 // The next question for the room tries again.
-                _ = self.resize(dir, wanted);
+                _ = self.resize(dir, wanted, u64::MAX);
             }
             _ => {}
         }
@@ -118,12 +125,14 @@ impl ReserveFile {
         let wanted @ 1.. = told.unwrap_or_else(|| held_in(dir).min(MOST_INHERITED)) else {
             return free();
         };
+        let small = small.filter(|_| wanted <= MOST_INHERITED);
         let next_at = small.filter(|it| *it >= search.next_at).map(|it| it + PROBED_GROWTH);
         search.next_at = next_at.unwrap_or(search.next_at);
         // A tmpfs would have to find all that memory.
         let looks =
             next_at.is_some() && fstatfs(dir).is_ok_and(|it| it.filesystem_type() != TMPFS_MAGIC);
-        match self.hold(dir, wanted, (&mut search.found, looks), &free) {
+        let reach = small.map_or(PROBE_BYTES, |chain| chain + chain / 2 + PROBED_WRITES);
+        match self.hold(dir, wanted, (&mut search.found, looks, reach), &free) {
             Ok(room) => room,
             Err(error) if is_full(&error) => 0,
             // The volume then has only the file system's word.
@@ -144,14 +153,20 @@ impl ReserveFile {
         }
         let _changing = lock(&self.changing);
         let (needed, floor) = match spending {
-            Spending::OnALog(bytes) => (bytes as u64, 0),
+            Spending::OnALog(bytes) | Spending::OnACheckpoint(bytes) => (bytes as u64, 0),
             Spending::OnARewrite(bytes) => (bytes as u64, KEPT_FOR_LOGS),
         };
         let before = held_in(dir);
         let (mut held, mut share) = (before, (needed + 2 * BLOCK).next_multiple_of(BLOCK));
         // A probe may have had the room.
         written = write();
-        while written.as_ref().is_err_and(is_full) && held > floor && needed <= before - floor {
+        for _ in 0..if self.is_short.load(Relaxed) { 0 } else { QUOTA_TRIES } {
+            if written.as_ref().is_err_and(|it| it.kind() == ErrorKind::QuotaExceeded) {
+                std::thread::sleep(QUOTA_PAUSE);
+                written = write();
+            }
+        }
+        while written.as_ref().is_err_and(is_full) && held > floor {
             let Ok(left) = shrink(dir, held.saturating_sub(share).max(floor)) else { break };
             (held, share, written) = (left, 2 * share, write());
         }
@@ -168,7 +183,7 @@ impl ReserveFile {
         &self,
         dir: &Dir,
         wanted: u64,
-        (quota, looks_for_one): (&mut Option<HiddenQuota>, bool),
+        (quota, looks_for_one, reach): (&mut Option<HiddenQuota>, bool, u64),
         free: impl Fn() -> u64,
     ) -> io::Result<u64> {
         let step = step_for(wanted);
@@ -177,37 +192,47 @@ impl ReserveFile {
         {
             let room = bytes.saturating_sub(sealed_bytes(dir)?);
             let aim = wanted.min(room / step * step);
-            let held = self.resize(dir, aim)?;
+            let held = self.resize(dir, aim, free())?;
             if held >= aim {
                 return Ok(room.min(free().saturating_add(held)).max(held));
             }
         }
-        let kept = self.resize(dir, wanted)?;
+        let kept = self.resize(dir, wanted, free())?;
+        let room = free().saturating_add(kept);
         let probes = kept >= wanted && (quota.is_some() || looks_for_one);
-        let aim = if probes {
-            kept + PROBE_BYTES.min(free() / PROBE_SHARE) / step * step
-        } else {
-            wanted
-        };
+        let aim =
+            if probes { kept + reach.min(free() / PROBE_SHARE) / step * step } else { wanted };
         // What is written after the probe is part of the room that it found.
         let before = if probes { sealed_bytes(dir)? } else { u64::MAX };
         let (held, free_beside) = match probes {
-            true => probe(&open(dir)?, kept, aim, &free)?,
+            true => match probe(&open(dir)?, kept, aim, &free)? {
+                // It may have met another's probe.
+                (held, _) if held < aim && quota.is_none() => {
+                    std::thread::sleep(
+                        QUOTA_PAUSE * u32::from(Secret::random().expose()[0] % 8 + 2),
+                    );
+                    probe(&open(dir)?, kept, aim, &free)?
+                }
+                found => found,
+            },
             false => (kept, free()),
         };
         let is_hidden = held < aim && free_beside > LEAST_HIDDEN_STEPS * step_for(aim);
         let sealed = is_hidden.then(|| sealed_bytes(dir)).transpose()?;
         *quota = sealed.map(|it| HiddenQuota { bytes: it.min(before) + held, met: Instant::now() });
-        Ok(if held < aim { held } else { free().saturating_add(kept) })
+        Ok(if held < aim { held } else { room })
     }
 
-    /// Returns how much it then holds.
-    fn resize(&self, dir: &Dir, wanted: u64) -> io::Result<u64> {
+    /// Returns how much it then holds. A try for more than is `free` would take long to fail.
+    fn resize(&self, dir: &Dir, wanted: u64, free: u64) -> io::Result<u64> {
         let (file, step) = (open(dir)?, step_for(wanted));
         let (before, aim) = (held_by(&file)?, wanted.next_multiple_of(step));
         let held = match before {
             _ if before >= wanted + 2 * step => cut(&file, aim)?,
-            _ if before >= wanted => before,
+            _ if before >= wanted || free < 2 * LEAST_STEP => before,
+            _ if free < aim - before => {
+                grow(&file, before, before + (free - LEAST_STEP) / BLOCK * BLOCK)?
+            }
             _ => match grow(&file, before, aim)? {
                 // It leaves a little, since a sync needs room too.
                 held if held < aim => cut(&file, held.saturating_sub(LEAST_STEP).max(before))?,
@@ -265,11 +290,8 @@ fn held_in(dir: &Dir) -> u64 {
 
 /// Grows the file from `kept` towards `aim` for a moment. Returns how far it got, and what was `free` then.
 fn probe(file: &File, kept: u64, aim: u64, free: impl Fn() -> u64) -> io::Result<(u64, u64)> {
-    let held = match grow_with(allocate, file, kept, aim) {
-        // To write so much would take too long.
-        Err(error) if Errno::from_io_error(&error) == Some(Errno::OPNOTSUPP) => aim,
-        held => held?,
-    };
+    // Any other failure, as where there is no `fallocate`, shows no quota.
+    let held = grow_with(allocate, file, kept, aim).unwrap_or(aim);
     let free_beside = free();
     cut(file, kept).map(|_| (held, free_beside))
 }

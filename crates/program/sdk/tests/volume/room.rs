@@ -338,3 +338,42 @@ fn short_values_between_long_ones_do_not_have_those_rewritten_at_every_spill() {
     }
     assert!(rewrites <= 3, "{rewrites}");
 }
+
+/// Others have left it 64 KiB, and it has deleted small keys until that was refused. Returns whether it was.
+fn out_of_room_for_deletions() -> (SmallSite, bool) {
+    let mut site = SmallSite::new(0, 100_000 * KIB);
+    (0..3000).for_each(|key| site.put(format!("{key:100}"), 10).unwrap());
+    site.rig.rest();
+    site.rig.capacity = Some(site.rig.disks[0].used() + 64 * KIB);
+    site.close();
+    let is_refused =
+        (0..3000).any(|key| site.write(vec![(format!("{key:100}").into(), None)]).is_err());
+    (site, is_refused)
+}
+
+#[test]
+fn deletions_that_free_too_little_leave_room_for_one_that_frees_it_all() {
+    let (mut site, _) = out_of_room_for_deletions();
+    site.write(site.acked.keys().map(|key| (key.clone(), None)).collect()).unwrap();
+    site.put("again", 10 * KIB).unwrap();
+    assert_eq!(site.rig.overflows, 0);
+}
+
+#[test]
+#[should_panic = "it must delete more at once"]
+fn known_issue_a_volume_that_others_have_crowded_deletes_key_by_key() {
+    assert!(!out_of_room_for_deletions().1, "it must delete more at once");
+}
+
+#[test]
+fn refused_writes_ask_the_disk_one_question_at_a_time() {
+    let mut site = SmallSite::new(0, 1000 * KIB);
+    site.fill("", KIB);
+    site.rig.settle();
+    let instance = site.rig.instance(site.owner);
+    let questions = (0..100).filter(|_| {
+        assert!(instance.transact(|tx| tx.put("new", [1; 8 * KIB])).unwrap().0.is_err());
+        instance.take_room_request()
+    });
+    assert_eq!(questions.count(), 1);
+}

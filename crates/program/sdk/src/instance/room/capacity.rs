@@ -23,7 +23,7 @@ pub(in crate::instance) struct DiskCapacity {
     /// With the appends and without the removals that are under way.
     used: u64,
     changes: [SizeChange; 3],
-    /// The least and the most that the files have taken since the oldest open question.
+    /// The least and the most that the files have taken since the open question.
     bounds: (u64, u64),
     /// What has been appended since the last question.
     pub unasked: u64,
@@ -90,6 +90,17 @@ impl DiskCapacity {
         self.answered < self.shows_removal
     }
 
+    /// Whether the disk's last answer shows every removal, so that any room which has come since is others' doing.
+    pub fn is_settled(&self) -> bool {
+        let is_removal = |change: &SizeChange| matches!(change, SizeChange::Removing(..));
+        !self.may_have_grown() && !self.changes.iter().any(is_removal)
+    }
+
+    pub fn note_gain(&mut self, gain: u64) {
+        self.bytes = self.bytes.map(|bytes| bytes + gain.min(u32::MAX.into()));
+        self.is_stale = true;
+    }
+
     pub fn has_asked(&self) -> bool {
         self.asked > 0
     }
@@ -98,18 +109,18 @@ impl DiskCapacity {
         self.is_stale = true;
     }
 
+    /// One question is open at a time, or those of refused writes would crowd out the spill that makes their room.
     pub fn take_request(&mut self) -> bool {
-        if self.is_stale {
-            if self.answered >= self.asked {
-                self.bounds = (self.surely_used(), self.used);
-            }
-            (self.asked, self.unasked) = (self.asked + 1, 0);
+        let is_due = self.is_stale && self.answered == self.asked;
+        if is_due {
+            self.bounds = (self.surely_used(), self.used);
+            (self.asked, self.unasked, self.is_stale) = (self.asked + 1, 0, false);
         }
-        std::mem::take(&mut self.is_stale)
+        is_due
     }
 
     pub fn take_answer(&mut self, room: u64) {
-        self.answered = self.asked.min(self.answered + 1);
+        self.answered = self.asked;
         let (least, most) =
             (room.saturating_add(self.bounds.0), room.saturating_add(self.bounds.1));
         // No sum of the rule may overflow.

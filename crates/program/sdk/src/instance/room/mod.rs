@@ -13,6 +13,8 @@ const DISK_IS_FULL: &str = "disk is too full, so delete data or give the volume 
     rewrite its files, the volume";
 const SPACE_IS_FULL: &str = "signed space is too full, so delete data or sign the volume with a larger \
     --space: with room to rewrite its files, the volume";
+const DELETE_MORE: &str = "room for deletions is used up, so delete over half of the data at once, as by dropping \
+    a table, or give the volume more room: with room to rewrite its files, the volume";
 /// A smaller volume holds no room against other programs, since there may be many thousands of them on a disk.
 const LEAST_HOLDING_BYTES: u64 = 1 << 20;
 /// A volume with no segments asks its disk again after this share of what it keeps, and any other after this
@@ -69,14 +71,18 @@ impl VolumeRoom {
     }
 
     /// Refuses a write that lacks `shortfall` bytes, but only for now if a rewrite `makes_room`.
-    pub fn refuse(&mut self, shortfall: u64, makes_room: bool) -> Error {
+    pub fn refuse(&mut self, shortfall: u64, makes_room: bool, is_a_short_deletion: bool) -> Error {
         self.capacity.ask_again();
         self.is_in_a_hurry = true;
         if makes_room || self.capacity.may_have_grown() {
             return Error::Unavailable(Stall::MakingRoom);
         }
         let limit = self.capacity.bytes().unwrap_or(0) as usize;
-        let what = if self.has_copies { SPACE_IS_FULL } else { DISK_IS_FULL };
+        let what = match self.has_copies {
+            _ if is_a_short_deletion => DELETE_MORE,
+            true => SPACE_IS_FULL,
+            false => DISK_IS_FULL,
+        };
         Error::TooLarge { what, found: limit + shortfall as usize, limit }
     }
 

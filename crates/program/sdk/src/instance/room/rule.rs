@@ -13,6 +13,9 @@ const MOST_KEPT: u64 = 2 << 20;
 const KEPT_SHARE: u64 = 4;
 /// A checkpoint and the log that follows it take a few blocks, however little they hold.
 const LEAST_MARGIN: u64 = 16 << 10;
+/// What is left for that checkpoint once nearly all has been deleted, and the share of a tiny disk.
+const LAST_WAY_OUT: u64 = 128 << 10;
+const LAST_WAY_OUT_SHARE: u64 = 32;
 /// Its logs get at least this share of its data, or nearly every write would need a checkpoint.
 const LEAST_LOG_SHARE: u64 = 16;
 /// A table takes at most this share of a small disk, or the reserve would take it all.
@@ -150,6 +153,15 @@ impl RoomRule {
         let rewrite = self.rewrite(self.table);
         let margin = (self.kept_in_memory() / 4).min(rewrite / 4 + LEAST_MARGIN);
         self.segments.map_or(self.chain, |sums| sums.used) + rewrite + margin <= self.capacity
+    }
+
+    /// Whether a volume that is too full could still get out after this deletion. A checkpoint can take the place
+    /// of a deletion's log, so one that deletes nearly all needs only the room for that.
+    pub fn leaves_a_way_out(&self, write: WriteSize) -> bool {
+        let last = (self.capacity / LAST_WAY_OUT_SHARE).clamp(2 * LEAST_MARGIN, LAST_WAY_OUT);
+        self.segments.is_some()
+            || self.chain + self.backlog + write.logged + last <= self.capacity
+            || Self { table: write.table, ..*self }.rewrite_fits()
     }
 
     /// Whether `bytes` more of log would take the room of a spill that is under way, and has enough so far.
