@@ -194,13 +194,21 @@ fn a_full_volume_spends_no_attempt_and_still_ends_a_lockout_in_time() {
         std::thread::sleep(Duration::from_millis(10));
         ask("locked").is_ok_and(|answer| answer["verdict"] == "locked")
     };
-    let queries = relay.queries();
-    assert!((0..12_000).take_while(|_| is_locked()).any(|_| relay.queries() > queries + 2));
-    assert!((0..12_000).inspect(|_| relay.advance(3600)).any(|_| !is_locked()));
+    let assert_a_whole_lockout = || {
+        let queries = relay.queries();
+        assert!((0..12_000).take_while(|_| is_locked()).any(|_| relay.queries() > queries + 2));
+        assert!((0..12_000).inspect(|_| relay.advance(3600)).any(|_| !is_locked()));
+    };
+    assert_a_whole_lockout();
     // That guess was refused, and has not begun the wait again.
     assert_eq!(ask("locked").unwrap_err().code(), Code::TooLarge);
     volume.delete(0u32.to_be_bytes()).wait().unwrap();
     assert_eq!(["last", "locked"].map(|name| ask(name).unwrap()["verdict"].clone()), ["right"; 2]);
+    // The first wait was only in memory, and is over. It must not end the next one.
+    let wrong = |()| block_on(limiter.guess("locked", "0")).unwrap()["remaining"].clone();
+    assert_eq!([(); 3].map(wrong), [2, 1, 0]);
+    assert_a_whole_lockout();
+    assert_eq!(ask("locked").unwrap()["verdict"], "right");
 }
 
 #[test]
