@@ -151,6 +151,7 @@ fn a_proof_that_finds_no_room_fails_nothing() {
         rig.capacity = Some(0);
         rig.step_where(Event::is_disk);
         assert_eq!((rig.overflows, rig.capacity.take()), (1, Some(0)));
+        rig.instance(owner).note_room(u64::MAX);
 
         let write = early.unwrap_or_else(|| rig.start_put(owner, "key", "later"));
         while rig.step_where(Event::is_disk) {}
