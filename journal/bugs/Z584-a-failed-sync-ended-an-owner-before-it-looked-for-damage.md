@@ -11,4 +11,4 @@ Found by: the tester of the fixes of syncs and healing
 
 **Test.** `an_append_that_fails_still_looks_for_damage_to_the_older_files`
 
-**Cost.** None in plain use. Damage that only the disk has, beneath the cache, is not looked for at that moment.
+**Cost.** None in plain use. It missed damage beneath the cache, which is [Z631](Z631-a-failed-write-did-not-read-the-disk-for-damage.md).

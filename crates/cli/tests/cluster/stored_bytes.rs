@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use tallyguard_layout::Listed;
 use tallyguard_protocol::ids::Hash;
 use tallyguard_sdk::enclave::Dir;
-use tallyguard_sdk::{Directory, DiskOp, DiskReply, FileName, SegmentDepth, SegmentFault};
+use tallyguard_sdk::{Directory, DiskOp, DiskReply, Ends, FileName, SegmentDepth, SegmentFault};
 
 /// Damages `file` in the image of the disk that is mounted `at`, which its cache does not see.
 fn damage_beneath_the_cache(at: &Path, file: &Path) {
@@ -70,6 +70,24 @@ fn a_close_reads_the_disk_even_where_a_direct_read_would_be_served_from_the_cach
     let rebooted = SmallDisk::after_a_power_cut(&at, &mesh.scratch("after"));
     let found = mesh.kv("v", &rebooted.path.join("v")).booted().get("first");
     assert_eq!(found.map(|it| it.len()), Some(500_000));
+}
+
+#[test]
+fn an_append_that_fails_reads_the_disk_for_damage() {
+    let scratch = tempfile::tempdir().unwrap();
+    let at = scratch.path().join("disk");
+    let Some(disk) = SmallDisk::with_a_cache(&at) else { return };
+    let owner = Directory::new(Dir::at(&disk.path).unwrap());
+    let [older, newer] = ["0000000000000010.log", "0000000000000020.log"];
+    let append = |name: &str| {
+        let (file, bytes) =
+            (FileName::parse(name).unwrap(), Vec::from_iter((0..=250).cycle().take(8192)));
+        owner.perform(DiskOp::Append { file, offset: 0, bytes, ends: Ends::Nothing })
+    };
+    append(older).unwrap();
+    damage_beneath_the_cache(&at, &disk.path.join(older));
+    fs::create_dir(disk.path.join(newer)).unwrap();
+    assert_eq!(append(newer).unwrap(), DiskReply::Damaged);
 }
 
 #[test]

@@ -66,11 +66,13 @@ fn a_plan_fails_if_silent_stores_keep_it_from_replacing_a_group() {
     await_copies(&mesh, "ledger", 3);
     assert_eq!(owner.finish(), Some(0));
 
-    mesh.local.hosts().iter().for_each(|host| host.kill());
+    let hosts = mesh.local.hosts().iter().enumerate();
+    let silent = Vec::from_iter(hosts.filter(|(at, _)| format!("host-{at}") != north));
+    silent.iter().for_each(|(_, host)| host.kill());
     mark_as_draining(&mesh, &west);
     run(&mut mesh.command(&["stores", "plan", "--timeout=2"]))
         .fails(3, "plan again once they answer");
-    mesh.local.hosts().iter().for_each(|host| host.start().unwrap());
+    silent.iter().for_each(|(_, host)| host.start().unwrap());
     await_copies(&mesh, "ledger", 3);
     assert_eq!(json_of(&mesh, "stores plan")["replaced"], json!([[2, 3]]));
 }

@@ -172,15 +172,7 @@ impl Directory {
                     return reply;
                 }
             }
-            DiskOp::Check { is_thorough } => {
-                let checked = self.needed().check(&self.dir);
-                let rereadings = self.needed().rereadings(is_thorough);
-                let check = |it: Rereading| {
-                    if is_thorough { it.check_on_disk(&self.dir) } else { it.check() }
-                };
-                let reread = || rereadings.into_iter().try_for_each(check);
-                return self.judge(checked.and_then(|()| reread()));
-            }
+            DiskOp::Check { is_thorough } => return self.judge(self.check_needed(is_thorough)),
             DiskOp::StartAfresh => {
                 *self.slot(FileKind::Log) = None;
                 *self.slot(FileKind::Checkpoint) = None;
@@ -275,6 +267,14 @@ impl Directory {
         }
     }
 
+    fn check_needed(&self, is_thorough: bool) -> io::Result<()> {
+        let checked = self.needed().check(&self.dir);
+        let rereadings = self.needed().rereadings(is_thorough);
+        let check =
+            |it: Rereading| if is_thorough { it.check_on_disk(&self.dir) } else { it.check() };
+        checked.and_then(|()| rereadings.into_iter().try_for_each(check))
+    }
+
     fn append_and_check(&self, file: FileName, offset: u64, bytes: &[u8]) -> DiskResult {
         // It needs descriptors only before it writes. Damage must not go unseen while it waits for them.
         let appended = self.with_a_descriptor(|| {
@@ -289,7 +289,7 @@ impl Directory {
             Err(it)
                 if !is_shortage(&it) && ![ErrorKind::NotFound, CHANGED].contains(&it.kind()) =>
             {
-                let found = self.needed().check(&self.dir).err();
+                let found = self.check_needed(true).err();
                 Err(found.filter(|damage| damage.kind() == ErrorKind::NotFound).unwrap_or(it))
             }
             appended => self.needed().check(&self.dir).and(appended),

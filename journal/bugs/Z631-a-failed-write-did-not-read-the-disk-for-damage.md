@@ -1,0 +1,14 @@
+# After a failed write, nothing read the disk for damage
+
+Status: fixed
+Found by: the second tester of the fixes of the stores and of healing
+
+**How it showed.** A device damaged a log by itself, and failed new writes for four seconds. `kv` exited with `io`, and after a remount the volume was `corrupt`. Release 0.7 has it too.
+
+**Cause.** The fix of Z584 looked only at the files' times and last bytes, which a device's own damage does not move.
+
+**Fix.** A failed append now runs the whole check of a close, from the disk.
+
+**Test.** `an_append_that_fails_reads_the_disk_for_damage`
+
+**Cost.** The error comes only after one read of the logs and checkpoints. If the file system takes no more syncs at all, nothing is read, and the program ends as before.
