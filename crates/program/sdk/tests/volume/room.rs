@@ -360,6 +360,17 @@ fn deletions_that_free_too_little_leave_room_for_one_that_frees_it_all() {
 }
 
 #[test]
+fn deletions_that_each_free_much_need_no_room_for_a_last_one() {
+    let mut site = SmallSite::new(0, 100_000 * KIB);
+    (0..9).for_each(|key| site.put(format!("{key}"), 100 * KIB).unwrap());
+    site.rig.rest();
+    site.rig.capacity = Some(site.rig.disks[0].used() + 24 * KIB);
+    site.close();
+    (0..9).for_each(|key| site.write(vec![(format!("{key}").into(), None)]).unwrap());
+    site.put("again", 10 * KIB).unwrap();
+}
+
+#[test]
 #[should_panic = "it must delete more at once"]
 fn known_issue_a_volume_that_others_have_crowded_deletes_key_by_key() {
     assert!(!out_of_room_for_deletions().1, "it must delete more at once");
