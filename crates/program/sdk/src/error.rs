@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 use std::{fmt, io};
 use tallyguard_enclave::NotAttested;
 
+pub(crate) const DELETE_MORE: &str = "room for deletions is used up, so delete over half of the data at once, as by dropping \
+    a table, or give the volume more room: with room to rewrite its files, the volume";
+
 /// Why a call failed. Unless it is [`Error::InDoubt`], the call changed nothing and never will.
 ///
 /// ```
@@ -284,6 +287,12 @@ impl Error {
             Self::TooLarge { .. } | Self::TooManyFiles { .. } => false,
             _ => true,
         }
+    }
+
+    /// Whether a smaller deletion would be refused too, so that sealed SQLite must not advise one.
+    #[doc(hidden)]
+    pub fn wants_a_larger_deletion(&self) -> bool {
+        matches!(self, Self::TooLarge { what: DELETE_MORE, .. })
     }
 
     /// The kind of the operating system's error behind this one, such as `StorageFull`.

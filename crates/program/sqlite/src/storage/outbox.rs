@@ -15,8 +15,6 @@ const MOST_BYTES_IN_FLIGHT: usize = MAX_BACKLOG / 4;
 const TIGHT_ROOM: usize = 4 * MAX_BACKLOG;
 /// How many ticks such a write waits for merges to free room.
 const MOST_TRIES: usize = 600;
-/// To delete fewer rows than this would not help.
-const SHORT_DELETION_BYTES: usize = 128 << 10;
 const BESIDE_THE_OLD_PAGES: &str = "deletion is too large for the room on the disk, so delete fewer rows at a \
     time: with its new pages beside the old ones, the volume";
 
@@ -81,9 +79,11 @@ impl Outbox {
             return self.write_now(write, meanwhile);
         }
         // Whoever is deleting would not expect to hear that the volume has grown.
-        let is_deletion = write.is_deletion && write.bytes() > SHORT_DELETION_BYTES;
+        let is_deletion = write.is_deletion;
         self.write_once_there_is_room(write, meanwhile).map_err(|error| match error {
-            Error::TooLarge { found, limit, .. } if is_deletion => {
+            Error::TooLarge { found, limit, .. }
+                if is_deletion && !error.wants_a_larger_deletion() =>
+            {
                 Error::TooLarge { what: BESIDE_THE_OLD_PAGES, found, limit }
             }
             error => error,

@@ -13,8 +13,6 @@ const DISK_IS_FULL: &str = "disk is too full, so delete data or give the volume 
     rewrite its files, the volume";
 const SPACE_IS_FULL: &str = "signed space is too full, so delete data or sign the volume with a larger \
     --space: with room to rewrite its files, the volume";
-const DELETE_MORE: &str = "room for deletions is used up, so delete over half of the data at once, as by dropping \
-    a table, or give the volume more room: with room to rewrite its files, the volume";
 /// A smaller volume holds no room against other programs, since there may be many thousands of them on a disk.
 const LEAST_HOLDING_BYTES: u64 = 1 << 20;
 /// A volume with no segments asks its disk again after this share of what it keeps, and any other after this
@@ -79,7 +77,7 @@ impl VolumeRoom {
         }
         let limit = self.capacity.bytes().unwrap_or(0) as usize;
         let what = match self.has_copies {
-            _ if is_a_short_deletion => DELETE_MORE,
+            _ if is_a_short_deletion => crate::error::DELETE_MORE,
             true => SPACE_IS_FULL,
             false => DISK_IS_FULL,
         };
