@@ -61,8 +61,10 @@ fn until(mut is_so: impl FnMut() -> bool) {
     }
 }
 
-fn wait_for_stamp(volume: &Volume, after: u64) {
-    until(|| volume.transact(|_| Ok::<_, Error>(())).wait().unwrap().counter > after);
+fn wait_for_stamp(volume: &Volume, after: u64) -> u64 {
+    let counter = || volume.transact(|_| Ok::<_, Error>(())).wait().unwrap().counter;
+    until(|| counter() > after);
+    counter()
 }
 
 fn is_limited<T>(result: Result<T, LimitError>) -> bool {
@@ -128,10 +130,10 @@ fn one_liar_cannot_lock_an_account_for_ever() {
     let lockout = Lockout::new(&clock, "pins", 1, HOUR).unwrap();
     rig.relay.play(TimeTrick::Lie { by: i64::MAX, honest: 1 });
     let locked_at = lockout.charge("a").wait().unwrap().counter;
-    wait_for_stamp(&volume, locked_at);
+    let stamped_at = wait_for_stamp(&volume, locked_at);
     rig.relay.play(TimeTrick::None);
     assert!(is_limited(lockout.charge("a").wait()));
-    wait_for_stamp(&volume, locked_at + 1);
+    wait_for_stamp(&volume, stamped_at);
     rig.relay.advance(HOUR.as_secs() + SLACK);
     until(|| lockout.charge("a").wait().is_ok());
 }

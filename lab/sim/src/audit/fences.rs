@@ -24,12 +24,16 @@ pub struct FenceWatch {
     ignored: Vec<FileName>,
     /// Whether its host kept the true files from it, in each of its last two looks since the fence. A refusal takes two.
     misled: [bool; 2],
+    /// Whether a log or a checkpoint on its disk was damaged during any of its operations before the fence, and after it.
+    met_damage: [bool; 2],
 }
 
 impl World {
     /// Call it as the disk carries out `op`.
     pub fn note_check(&mut self, id: ProgramId, op: &DiskOp) {
+        let is_damaged = self.has_a_damaged_chain(id);
         let (disk, watch) = (self.disk(id), self.audit.fences.entry(id).or_default());
+        watch.met_damage[usize::from(watch.fenced_at.is_some())] |= is_damaged;
         watch.later_looks += u32::from(matches!(op, DiskOp::List { .. }));
         if let (DiskOp::CheckSegments { segments, .. }, None) = (op, watch.fenced_at) {
             watch.later_looks = 0;
@@ -86,6 +90,7 @@ impl World {
             program.volume == volume
                 && watch.fenced_at.is_some_and(|at| (from..=until).contains(&at))
                 && (watch.misled.contains(&true)
+                    || watch.met_damage == [false, true]
                     || self.volumes[volume].damaged_segments.keys().any(came_later))
         })
     }

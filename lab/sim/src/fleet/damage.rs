@@ -49,6 +49,14 @@ impl World {
         self.after(delay, move |world| world.drive(id, Instance::check_files));
     }
 
+    /// Whether a log or a checkpoint is damaged now on the disk that this program uses.
+    pub fn has_a_damaged_chain(&self, id: ProgramId) -> bool {
+        let own = &self.programs[id];
+        let mut sharers =
+            self.programs.iter().filter(|it| (it.volume, it.disk) == (own.volume, own.disk));
+        sharers.any(|it| !it.damage.flawed.is_empty())
+    }
+
     pub(super) fn mend_damage(&mut self, id: ProgramId) {
         if self.programs[id].core.as_ref().is_some_and(|core| core.is_healing()) {
             self.reach(Hard::EndedWhileHealing);
