@@ -50,3 +50,5 @@ The test is `the_leaders_host_cannot_skip_the_wait_with_a_fast_clock`, in `crate
 the plan to do what the proof rules out. A cell that an earlier release activated keeps such a founder until a node joins on its seat.
 
 **Cost.** While the leader cannot hear a founder that the others can, the cell is not activated. It used to be after 6 s. Mend that link, or stop that founder's node, whose seat is then vacated.
+
+**What the tester of its fix in 0.8 tried.** The activation came beside founders that were dead (two of five), restarted, parked, or on a full disk. With a link of the leader's cut it waits as stated, also in a recovery, but the tools gave a wrong reason and no remedy (Z612).

@@ -39,3 +39,5 @@ Its test is `limit_seats_that_no_node_in_reach_has_heard_of_are_overlooked`.
 **Fix in 0.8.** The proof looked only at the nodes. A gateway has the config by which programs reach the cell, so it knows the new seats. `status`, `recover halt` and each new plan
 now [ask the gateways](../signs-of-life.md), and that page also says why the holders do not note each seat. The tests are `seats_that_only_a_gateway_knows_of_keep_the_cell_from_being_called_closed`
 and `no_halt_succeeds_and_no_plan_is_made_while_a_gateway_reaches_the_cell`.
+
+**What the tester of its fix in 0.8 tried.** A real gateway held up no plan after a power cut, even when its links died without a word, and `status` did not take frozen nodes for serving.

@@ -40,3 +40,5 @@ A directory that gave it knows whether it was for all cells. The error lists the
 **Cost.** One status and one review of each other cell for a plan, and up to 10 s if most seats of one are dark. A floor that another workstation gave to one cell alone needs a merge or the flag.
 
 **Tests.** `a_plan_stops_for_a_revocation_that_only_another_cell_still_has` and the next, in `crates/cli/tests/cluster/recovery/copies/late_revocations.rs`.
+
+**What the tester of its fix in 0.8 tried.** The plan stops for a revocation that a serving cell has. It does not if that cell has been recovered, from the same directory or since the directory was copied (Z611).

@@ -37,3 +37,5 @@ recovery says so before it halts, and `root sign` before the holders sign a plan
 
 **Test.** `a_halt_says_that_it_covers_only_the_seats_that_the_nodes_have_heard_of`, in `halts.rs`, where relays answer as one cut-off
 survivor and two removed nodes would.
+
+**What the tester of its fix in 0.8 tried.** Only read; the halt uses the same question to the gateways as the plan, which held.

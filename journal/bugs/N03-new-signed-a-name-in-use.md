@@ -76,3 +76,5 @@ A tester of the promises showed that two directories of a mesh of one cell both 
 [below it an order decides](../request-ids.md#release-08-every-cell-owns-its-names), where the costs are too.
 
 **Tests.** `a_lone_cell_keeps_a_name_from_every_other_directory_before_it_boots`, and `a_lone_cell_of_0_7_gives_each_name_to_one_command_before_and_after_its_upgrade`.
+
+**What the tester of its fix in 0.8 tried.** In lone cells at levels 7 and 8, 48 parallel creations all succeeded, each of 8 races of four directories had one winner, a list of 5,000 long names worked, and about 200 creations under paused nodes gave no false refusal; at level 8 so did three copies, a limited key and adding a second cell. At level 7 a request's own retry can be refused, also after the upgrade (Z564), and a key with no orders is refused as documented.

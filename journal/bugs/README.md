@@ -23,8 +23,7 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 
 | Bug | What happens |
 |---|---|
-| [Z380](Z380-a-host-could-wind-redis-back-with-a-torn-write.md) | A host can wind back a Redis that is started without the guide's script. |
-| [Z427](Z427-any-user-read-a-mounted-programs-exit-status.md), [Z600](Z600-any-user-learns-whether-the-program-failed.md) | Any user can read a mounted program's exit code. |
+| [Z427](Z427-any-user-read-a-mounted-programs-exit-status.md) | Any user read a mounted program's exit status. |
 | [Z439](Z439-sorts-fail-each-other.md) | Large sorts fail each other, and leave their data in the volume. |
 | [Z440](Z440-temporary-data-is-refused-for-too-long.md) | A refused temporary table never rolls back, and a sort that fits is refused. |
 | [Z441](Z441-late-reads-break-three-rules.md) | Late reads hold up asyncio, are failed by a close, and outlast a timeout. |
@@ -55,8 +54,129 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z468](Z468-a-mount-has-no-bound-on-connections-or-listings.md) | A mount has no bound on its connections or open listings. |
 | [Z469](Z469-a-pack-loses-paths-and-libraries.md) | A pack loses paths through `..`, and calls a packed library missing. |
 | [Z545](Z545-stores-keep-a-retired-volume-whose-cell-is-gone.md) | Stores keep a retired volume for good once its cell is gone. |
-| [Z612](Z612-an-unheard-founder-holds-up-the-activation.md) | A founder that the leader cannot hear holds up the activation. |
-| [Z613](Z613-the-next-recovery-deletes-the-evidence.md) | The next recovery deletes a log that was kept as evidence. |
+| [Z571](Z571-no-first-write-beside-a-revoked-host-and-an-old-store.md) | No first write beside a revoked host and a store of 0.7. |
+| [Z574](Z574-a-stopped-mark-vouched-for-a-backup.md) | The mark of a stop vouched for a restored backup. |
+| [Z580](Z580-a-container-acked-on-a-disk-that-was-swapped.md) | A container acked writes on a disk that had been swapped. |
+| [Z591](Z591-a-replaced-owner-leaves-no-proof.md) | An owner that is replaced or terminated just after an ack leaves no proof of it. |
+| [Z594](Z594-hosts-that-missed-a-drain-vouch-for-the-old-state.md) | Hosts that missed a lost drain vouch for the old state. |
+| [Z600](Z600-any-user-learns-whether-the-program-failed.md) | Any user learns whether a mounted program has failed. |
+| [Z612](Z612-an-unheard-founder-holds-up-the-activation.md) | An unheard founder holds up the activation. |
+| [Z613](Z613-the-next-recovery-deletes-the-evidence.md) | The next recovery deletes the evidence. |
+| [Z623](Z623-small-deletions-use-up-the-last-way-out.md) | Small deletions use up the room of a volume that is too full. |
+| [Z630](Z630-a-drain-waits-beside-a-store-of-0.7.md) | A drain's last loop waits for good beside a store of 0.7. |
+| [Z632](Z632-a-close-gives-up-on-a-slow-disk.md) | A close gives up on a slow disk, and the samples then exit with 0. |
+| [Z640](Z640-a-slow-rewrite-counts-as-stalled.md) | After a recovery, an owner on slow links exits though its stores are taking its rewrite. |
+| [Z651](Z651-a-quota-that-is-freed-still-refuses-a-write.md) | Under a quota, a write is refused long after room has come back. |
+
+## The work on 0.8
+
+[Another page](../checks/testers-of-0-8.md) counts what each set of testers found. For a bug that is also listed further down, this state is the later one.
+
+| Bug | What happened | State |
+|---|---|---|
+| [K03](K03-verdicts-counted-only-the-configs-seats.md) | `recover halt` and `status` counted only the config's seats. | fixed where a listed gateway reaches the cell; otherwise a stated limit |
+| [K31](K31-a-halt-took-no-news-for-good-news.md) | `recover halt` exited 0 when no node had shown it the seats. | fixed where a listed gateway reaches the cell, as [K03](K03-verdicts-counted-only-the-configs-seats.md) tells; otherwise a stated limit |
+| [K104](K104-a-revocation-missed-a-cell-that-old-tools-moved-to.md) | A revocation missed a cell to which old tools had moved a volume. | fixed for a cell that this release installs, and for a recovery while another cell answers; the other ways are stated limits |
+| [N03](N03-new-signed-a-name-in-use.md) | With `--cell` or its variable, `--new` signed another program's live volume. | fixed, in a lone cell too |
+| [X332](X332-a-hooks-own-call-to-the-volume.md) | A hook of SQLAlchemy's plain `commit` that calls the volume itself fails with no doubt. | fixed. Release 0.7 had dropped the first fix with [the dialect's emulation](../foreign-keys-in-sqlalchemy.md#what-replaced-it), which was a mistake. |
+| [X455](X455-a-name-of-0.5-passes-for-new.md) | A name that 0.5 created passes for new in another directory, until it boots. | fixed |
+| [X462](X462-status-blamed-restarts-beside-parked-voters.md) | `status` said that a majority had restarted, beside parked voters. | fixed, unless a firewall hides the keepers |
+| [Y60](Y60-give-up-called-a-parked-cell-lost.md) | `cell give-up --lost` accepted a cell whose voters were all parked. | fixed, unless a firewall hides the keepers |
+| [Z32](Z32-a-function-on-one-connection-decides-an-index.md) | A function that one connection replaces decides an index for all. | fixed |
+| [Z43](Z43-a-dropped-write-ends-a-healing.md) | A write that was dropped unseen ended a healing that waited for room. | fixed |
+| [Z67](Z67-a-copy-of-a-log-of-0.6-resumes.md) | A copy of a log of 0.6 resumes. | fixed in 0.8, at a cost |
+| [Z70](Z70-a-killed-creation-left-its-manifest-and-its-note.md) | A killed `--new` left its manifest, and its name passed for new. | fixed |
+| [Z351](Z351-a-vacuum-made-a-volume-look-empty.md) | A `VACUUM` made a large volume look empty. | fixed |
+| [Z401](Z401-a-held-back-advance-outlasted-a-disk.md) | A held-back advance outlasted a disk, and lost the volume. | fixed |
+| [Z402](Z402-drains-lost-a-volume-that-another-directory-signed.md) | Drains lost a volume that another directory had signed. | fixed |
+| [Z403](Z403-a-spare-never-became-a-home-after-four-drains.md) | A spare never became a home after four drains. | fixed |
+| [Z404](Z404-a-newer-key-brought-a-drained-group-back.md) | A newer key brought a drained group back. | fixed |
+| [Z405](Z405-a-plan-put-two-copies-in-one-zone.md) | A plan put two copies in one zone. | fixed |
+| [Z406](Z406-a-seeded-segment-got-receipts-unhashed.md) | A seeded segment got receipts unhashed. | fixed |
+| [Z407](Z407-one-stores-word-emptied-the-outdated-list.md) | One store's word emptied `stores outdated`. | fixed |
+| [Z408](Z408-safe-to-stop-counted-stores-that-could-not-serve.md) | `safe-to-stop` counted stores that could not serve. | fixed |
+| [Z409](Z409-the-reboot-loop-went-on-when-it-was-not-safe.md) | The reboot loop went on when it was not safe. | fixed |
+| [Z410](Z410-an-unfit-store-counted-as-whole.md) | A store that could give no receipt counted as whole. | fixed |
+| [Z411](Z411-unreadable-copies-were-called-missing.md) | Unreadable copies were called missing, for good. | fixed |
+| [Z412](Z412-a-revoked-host-read-volumes-and-its-receipts-counted.md) | A revoked host read its group's volumes, and its receipts counted. | fixed |
+| [Z413](Z413-a-failed-sync-was-hidden.md) | A killed boot, or a removed marker, hid a failed sync. | fixed |
+| [Z414](Z414-sound-inputs-went-for-a-damaged-segment.md) | A spill or a merge removed its sound inputs for a damaged output. | fixed |
+| [Z415](Z415-the-scrub-called-unread-segments-sound.md) | The scrub called segments sound that it had never read. | fixed |
+| [Z416](Z416-a-lost-segment-kept-every-boot-out.md) | With a segment missing, an owner acked writes that no boot could read. | fixed |
+| [Z417](Z417-a-container-acked-in-a-replaced-directory.md) | In a container, writes were acked in a directory that had been replaced. | fixed |
+| [Z418](Z418-a-full-limiter-locked-an-account-on-its-right-pin.md) | A full `limiter` locked an account for ever on its right PIN. | fixed |
+| [Z419](Z419-the-last-ack-had-no-proof.md) | A recovery that lost only a volume's last write raised no alarm. | fixed, but for a program that is killed, terminated or [replaced](Z591-a-replaced-owner-leaves-no-proof.md) within a second of that ack |
+| [Z420](Z420-one-zones-proof-was-only-a-vote.md) | A volume booted on an old state beside a store that had proof of the loss. | fixed, while that store answers within two seconds |
+| [Z421](Z421-a-move-forgot-a-recovery.md) | A move forgot a recovery. | fixed. The counters need the new cell to be at level 8. |
+| [Z422](Z422-a-renewal-lowered-its-counter.md) | After a recovery and a move, a renewal lowered the owner's counter. | fixed |
+| [Z423](Z423-a-cursor-showed-a-write-that-was-never-acked.md) | A cursor showed a write that was never acked. | fixed |
+| [Z424](Z424-a-saved-commit-was-called-rolled-back.md) | The `sql` sample called a saved `COMMIT` rolled back. | fixed |
+| [Z425](Z425-a-fenced-asyncio-transaction-raised-corrupt.md) | A fenced asyncio transaction raised a false `corrupt`. | fixed |
+| [Z426](Z426-the-gate-turned-a-reset-into-an-orderly-close.md) | The gate turned a reset into an orderly close. | fixed |
+| [Z428](Z428-a-write-took-the-room-of-the-next-rewrite.md) | One `UPDATE` left a database unable to take a row. | fixed |
+| [Z429](Z429-a-first-spill-that-did-not-fit-never-ended.md) | A first spill that did not fit never ended, and deletions stopped. | fixed |
+| [Z430](Z430-a-failed-load-wedged-a-small-volume.md) | A failed load wedged a small volume for good. | fixed |
+| [Z431](Z431-short-launches-filled-a-half-empty-volume.md) | Short launches made a half-empty volume full. | fixed |
+| [Z432](Z432-a-volume-that-had-shrunk-could-not-merge.md) | A volume that had shrunk could not merge on a full disk. | fixed |
+| [Z433](Z433-another-program-took-the-reserve.md) | Another program took the reserve. | fixed |
+| [Z434](Z434-restarts-used-up-a-mounts-room-for-removals.md) | Restarts used up a small volume's room for removals. | fixed |
+| [Z435](Z435-a-launch-on-a-full-xfs-could-not-delete.md) | A launch on a full XFS could not delete. | fixed |
+| [Z436](Z436-a-hung-owner-and-shortened-values-kept-their-room.md) | A hung owner kept its segments' room, and shortened values kept theirs. | fixed |
+| [Z437](Z437-a-renewal-waited-for-room-for-ever.md) | An owner on a tight disk hung after a recovery. | fixed |
+| [Z438](Z438-a-moment-without-descriptors-ended-a-volume.md) | A moment without descriptors ended a volume with one copy. | fixed |
+| [Z442](Z442-a-read-failed-after-its-segment-was-replaced.md) | A read failed after its segment had been replaced. | fixed |
+| [Z462](Z462-a-lost-cell-or-an-unlaunched-volume-blocked-the-counts.md) | A lost cell or an unlaunched volume blocked the counts. | fixed |
+| [Z463](Z463-a-merge-dropped-the-hosts.md) | A merge dropped the hosts in silence. | fixed |
+| [Z500](Z500-a-lost-drain-hid-lost-writes.md) | If a recovery lost a drain, the old manifest booted on the old state. | fixed, if a store of the two zones that answer knows of the drain |
+| [Z520](Z520-a-stopped-proxy-closed-in-an-orderly-way.md) | A proxy that was stopped closed its clients in an orderly way. | fixed |
+| [Z521](Z521-removing-a-damaged-file-locked-a-mount-for-good.md) | Removing a damaged file locked a mounted volume for good. | fixed |
+| [Z522](Z522-an-interrupt-missed-a-paused-query.md) | `interrupt` missed a query between its batches. | fixed |
+| [Z523](Z523-sound-data-near-a-damaged-block-could-not-be-read.md) | Sound data near a damaged block could not be read. | fixed |
+| [Z524](Z524-a-journal-in-memory-had-no-bound.md) | With `journal_mode = MEMORY` a transaction had no bound on its memory. | fixed |
+| [Z525](Z525-a-launch-served-on-after-its-mount-was-aborted.md) | A launch served on after its mount was aborted. | fixed |
+| [Z540](Z540-a-restore-counted-as-a-deletion.md) | A `restore` after a rolled-back `DELETE` counted as a deletion. | fixed |
+| [Z541](Z541-a-merge-revived-a-retired-volumes-copies.md) | A merge revived a retired volume's copies. | fixed |
+| [Z542](Z542-a-seed-was-larger-than-its-space.md) | A seed was larger than its space. | fixed |
+| [Z543](Z543-a-seed-was-refused-for-an-old-state.md) | A seed was refused because the store held an old state. | fixed |
+| [Z544](Z544-one-copy-was-signed-while-the-stores-were-silent.md) | One copy was signed while the stores were silent. | fixed |
+| [Z546](Z546-a-store-removed-a-running-seeds-drafts.md) | A store removed a running seed's drafts. | fixed |
+| [Z560](Z560-usage-missed-the-small-keys.md) | `usage` missed the small keys beside large values. | fixed |
+| [Z561](Z561-every-new-connections-transaction-failed.md) | With a connection for each request, every write transaction failed. | fixed |
+| [Z562](Z562-one-stand-ins-verdict-served-another.md) | One stand-in's verdict on an index served another. | fixed |
+| [Z563](Z563-the-verifier-called-a-full-volume-empty.md) | `volume verify` called a full volume empty. | fixed |
+| [Z564](Z564-a-request-could-not-be-repeated-across-the-upgrade.md) | A request could not be repeated across a lone cell's upgrade. | fixed |
+| [Z565](Z565-a-hook-of-the-rollback-hid-a-commit-in-doubt.md) | A hook of SQLAlchemy's rollback hid a commit that was in doubt. | fixed |
+| [Z570](Z570-the-count-reported-files-that-were-not-lost.md) | The count reported lost files, though none were lost. | fixed |
+| [Z572](Z572-a-failed-seed-filled-a-disk-for-good.md) | A failed seed filled a store's disk for good. | fixed |
+| [Z573](Z573-a-second-signing-brought-a-drained-group-back.md) | A second signing with the new key brought a drained group back. | fixed |
+| [Z575](Z575-one-zones-word-healed-a-lost-disk.md) | One zone's word healed a lost disk. | fixed |
+| [Z576](Z576-a-lost-disk-passed-for-a-kept-one.md) | A lost disk passed for a kept one. | fixed |
+| [Z577](Z577-a-segment-restored-in-place-got-receipts.md) | A segment that was restored in place got receipts unhashed. | fixed |
+| [Z581](Z581-a-repeated-rsync-no-longer-mended-a-large-copy.md) | After a failed sync, a repeated copy no longer mended a large volume. | fixed |
+| [Z582](Z582-a-mount-exited-in-the-middle-of-a-healing.md) | A mount exited in the middle of a healing. | fixed |
+| [Z583](Z583-a-slow-disk-failed-every-other-boot.md) | A slow disk failed every other boot. | fixed |
+| [Z584](Z584-a-failed-sync-ended-an-owner-before-it-looked-for-damage.md) | A failed sync ended an owner before it looked for damage. | fixed |
+| [Z585](Z585-a-sample-held-back-its-answer-during-a-healing.md) | A sample held back its answer during a healing. | fixed |
+| [Z586](Z586-a-close-read-the-cache-where-data-is-journalled.md) | A close read the cache where data is journalled. | fixed |
+| [Z587](Z587-verify-failed-on-a-disk-that-went-read-only.md) | `volume verify` failed on a disk that had turned read-only. | fixed |
+| [Z590](Z590-safe-to-stop-forgot-a-drain-after-a-recovery.md) | After a recovery in the middle of a drain, `safe-to-stop` let a needed store stop. | fixed |
+| [Z592](Z592-an-old-backup-was-called-forked.md) | After a healing, a plain backup was refused as `forked`. | fixed |
+| [Z593](Z593-an-owner-with-copies-hung-on-tight-stores.md) | With three copies, an owner hung after a recovery if its stores had no room. | fixed |
+| [Z595](Z595-a-refused-plan-exited-with-0.md) | `stores plan` exited with 0 though silent stores had kept it from planning. | fixed |
+| [Z601](Z601-a-threads-exit-left-its-process-alive.md) | A thread's failing exit left its process alive. | fixed |
+| [Z602](Z602-a-shells-exit-became-a-segfault.md) | A shell's failing exit became a segmentation fault. | fixed |
+| [Z603](Z603-a-boot-took-back-synced-bytes.md) | A boot took back bytes that were synced and served. | fixed |
+| [Z604](Z604-a-damaged-file-with-a-cut-write-stayed.md) | A damaged file that ended in a cut write could not be removed. | fixed |
+| [Z605](Z605-a-right-guess-left-a-timer-behind.md) | A right last guess left a timer that ended a later lockout. | fixed |
+| [Z610](Z610-a-keeper-on-a-wildcard-address-went-unheard.md) | A keeper on a wildcard address went unheard. | fixed |
+| [Z611](Z611-a-plan-passed-over-a-recovered-cells-revocation.md) | A plan passed over a recovered cell's revocation. | fixed |
+| [Z614](Z614-a-hook-for-errors-hid-a-commit-in-doubt.md) | SQLAlchemy's hook for errors hid a commit that was in doubt. | fixed |
+| [Z620](Z620-the-rule-for-room-and-the-reserve-disagreed.md) | A checkpoint could not use the reserve that the rule had counted. | fixed |
+| [Z621](Z621-volumes-under-one-quota-ended-each-other.md) | Small volumes under one quota ended each other. | fixed |
+| [Z622](Z622-a-write-was-refused-after-room-had-come-back.md) | A write was refused long after room had come back. | fixed |
+| [Z625](Z625-refused-writes-starved-the-spill.md) | Refused writes starved the spill that would have made their room. | fixed |
+| [Z631](Z631-a-failed-write-did-not-read-the-disk-for-damage.md) | After a failed write, nothing read the disk for damage. | fixed |
+| [Z650](Z650-the-last-way-out-refused-every-deletion.md) | The room that is kept for a last deletion refused every deletion. | fixed in part; see [Z661](Z661-the-first-deletion-is-still-refused.md) |
 
 ## The work on 0.7
 

@@ -22,3 +22,5 @@ Found by: the tester of volumes and several cells
 The test is `nor_is_one_that_serves_on_seats_which_only_the_gateways_know`. If the config lists no gateway that reaches it, the operator's word still stands.
 
 **What its tester tried.** The first script passes. A dry run of `give-up --lost` still accepts a cell whose nodes were stopped cleanly beside their keepers; that was seen once and not followed up.
+
+**What the tester of its fix in 0.8 tried.** With wrong addresses in the config, real gateways of 0.6 and of 0.7 each kept a serving cell from being given up. Once the cell was dead, it was given up at once.

@@ -24,3 +24,5 @@ grows as it deletes, and a statement that does not write to the sealed database 
 Since X493 the transaction must also delete a row. So the script's last case, a lone `UPDATE` that frees no page, is refused.
 
 Since release 0.8 that `UPDATE` is taken on a disk that the volume has filled itself, as is any write that adds nothing. [The rule for room](../room.md) keeps enough for the checkpoints that they need.
+
+**What the tester of its fix in 0.8 tried.** Not tried by itself.

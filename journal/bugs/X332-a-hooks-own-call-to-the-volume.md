@@ -31,3 +31,5 @@ failure of the volume in doubt, so the wrapper does the same for all that leaves
 **Test.** `test_nor_does_a_hook_that_calls_the_volume`. The test that importing replaces nothing is gone.
 
 **Cost.** A `before_commit` hook's failure is in doubt too, though nothing was saved.
+
+**What the tester of its fix in 0.8 tried.** Its script passes. When the commit itself fails in doubt, a hook of the rollback that follows replaces that with a failure that is not, and a retry pays twice (Z565).

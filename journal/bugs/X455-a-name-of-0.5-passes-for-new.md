@@ -14,3 +14,5 @@ Found by: the tester of the redesign of `--new` and of pending floors
 A cell below level 7 cannot do so, and since release 0.8 the tools create no tagged name there. That costs a mesh of 0.6 its `--new` until its nodes are upgraded.
 
 **Tests.** `a_name_that_was_entered_with_no_ticket_is_not_new`, and `a_cell_that_cannot_prove_a_tagged_name_new_creates_none_until_its_upgrade`.
+
+**What the tester of its fix in 0.8 tried.** Only read; no cell below level 7 was run. The tools of 0.7 refuse a new signing key with a clear message, and today's tools sign with a key of 0.7.

@@ -17,3 +17,5 @@ Found by: the tester of the fixes to nodes
 Beside such a seat `status` allows for the smallest majority, and says to start the parked seats' nodes. The expected failure became `nor_by_a_mesh_directory_that_missed_the_shrinking`.
 
 Always allowing for the smallest majority had been tried in 0.6, and hid a real restart of three voters beside two dead ones ([F81](F81-status-misses-a-restarted-majority.md)).
+
+**What the tester of its fix in 0.8 tried.** `status` named the parked seats, and starting their nodes resumed the cell. Z610 hides them from it too.

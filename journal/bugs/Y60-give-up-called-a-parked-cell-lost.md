@@ -21,3 +21,5 @@ Refusing wherever a connection is refused was rejected, since no dead cell on li
 
 **Fix in 0.8.** While a keeper holds a member, its host [says so on the seat's client address](../signs-of-life.md), over UDP. `--lost` asks each seat whose node does not answer.
 The expected failure became `a_parked_cell_whose_nodes_are_all_stopped_is_not_lost`. A keeper of 0.7 gives no such sign until it is restarted.
+
+**What the tester of its fix in 0.8 tried.** `--lost` refused a parked cell with no node. It accepted one whose keepers listen on 0.0.0.0 and are dialled at a second address (Z610), and, as stated, one whose keepers are still of 0.7.

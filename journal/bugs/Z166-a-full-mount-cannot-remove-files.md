@@ -12,3 +12,5 @@ record of the output are only ever replaced, so they count as nothing.
 
 **The rest, in release 0.8.** A volume that had not spilled kept no file in reserve, so it could not delete once others had taken the last byte of its disk. From 1 MiB of data on, it now holds 2 MiB. The test is
 `a_small_volume_deletes_though_others_fill_its_disk_between_its_launches`. A smaller one holds none, since thousands may share a disk. That is a known issue.
+
+**What the tester of its fix in 0.8 tried.** `rm` freed a full mount at its first launch, small or spilled, with one copy and three.

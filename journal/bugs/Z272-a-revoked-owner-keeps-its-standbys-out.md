@@ -23,3 +23,5 @@ They would need a file of their own, which the operator would have to publish to
 3 s. Answering every beat would double the stores' load.
 
 **Expected to fail.** `known_issue_an_owner_that_hears_no_store_stops_beating_or_dials_again`.
+
+**What the tester of its fix in 0.8 tried.** With an idle owner on a revoked host, in the middle of a drain, its standby took over after one second with the last write.

@@ -16,3 +16,5 @@ descriptor or a permission now gives up its segment, and tries again after a pau
 **Test.** `nor_does_a_spill_and_no_write_is_lost_meanwhile`. The fills with `dd` were not repeated.
 
 **The rest, in release 0.8.** A close or a destroy leaves such a spill to the next launch, and succeeds. The test is `a_close_or_a_destroy_leaves_a_spill_that_lacks_room`.
+
+**What the tester of its fix in 0.8 tried.** Not tried with another program during a spill.

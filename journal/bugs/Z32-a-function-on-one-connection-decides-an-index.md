@@ -18,3 +18,5 @@ a `BEGIN`, a write, `REINDEX` or `INDEXED BY`. That commit outdates every other 
 the program must still use the same functions everywhere, as on a plain file.
 
 **Test.** `a_stand_in_on_one_connection_makes_no_connection_miss_a_row`
+
+**What the tester of its fix in 0.8 tried.** Its script passes, and two connections that take turns, `REINDEX` and `VACUUM` missed no row. With a connection for each request every write transaction now fails (Z561), and two different stand-ins still share one verdict (Z562).

@@ -27,3 +27,5 @@ With more than one deletion for 16 values, `usage` now looks at 64 evenly spread
 **Cost.** Such a call reads up to a few hundred blocks, off the lock. So it can fail as a read does.
 
 **Test.** `usage_counts_only_the_deletions_that_hide_a_value`
+
+**What the tester of its fix in 0.8 tried.** Its script passes. The sample misses small keys beside large values, and gave 0 keys for 23,000 (Z560). `volume verify` still uses the old formula, and gave 0 bytes for 150 MB (Z563).

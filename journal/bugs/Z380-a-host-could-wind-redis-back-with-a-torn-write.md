@@ -30,3 +30,5 @@ We had the file server [learn each split call's length](../mount.md#whole-writes
 But other programs [lost bytes that they had synced](Z603-a-boot-took-back-synced-bytes.md), with no crash and nobody hostile. That is worse, so it was undone. The same page says what is left to try.
 
 **Tests.** `the_guides_redis_keeps_the_writes_after_a_torn_transaction` cuts the log with `truncate`. `known_issue_redis_by_itself_keeps_its_writes_though_only_a_piece_of_one_is_saved` cuts it as a host would, and is expected to fail.
+
+**What the tester of its fix in 0.8 tried.** 280 writes of mixed sizes, flags and calls all survived a restart, 46 kills and stops of eight writers left no cut write, and bare Redis kept every answered transaction through 24 kills and aborts. But a boot takes back a killed writer's part even after the program has synced it and answered (Z603), and that step can keep a damaged file from being removed (Z604).

@@ -19,3 +19,5 @@ for each claim, and at most one more sync a second. Tools send a new kind of mes
 **What failed.** The history was at first kept open for writing, so a store's disk could not be remounted read-only.
 An empty disk that first sees the present epoch is no proof of a loss. A new volume's third store, and a drain's new host, often read the head only after
 the claim.
+
+**What its tester tried.** Files removed under a running store, with and without a kill or restart, and a wholly lost directory were all listed. The volume was still lost after a count had passed by three routes (Z574, Z575, Z576), and the count also reports losses that never happened (Z570).

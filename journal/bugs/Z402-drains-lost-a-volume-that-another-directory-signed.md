@@ -13,3 +13,5 @@ this group though it was signed here for another.
 **Test.** `every_check_fails_until_a_volume_that_another_directory_signed_is_merged_in`
 
 **Cost.** A workstation must merge before it drains or reboots hosts that keep another directory's volumes.
+
+**What its tester tried.** A volume of another directory failed `stores outdated` even with two zones down, and was listed after the merge. With every store down it cannot be seen, and `stores plan` then goes ahead.

@@ -14,3 +14,5 @@ A larger limit would only have put the bug off, and a store of 0.7 reads just fo
 **Tests.** `each_of_forty_drains_leaves_a_copy_in_every_zone` in the simulator, which fails with the planted bug `StoreLearnsOnlyFourGroups`. The earlier test of drains had no spares.
 
 **Cost.** None that is known.
+
+**What its tester tried.** Seven drains of a group of six, through all zones, left each of 12 volumes with three copies and its last write.

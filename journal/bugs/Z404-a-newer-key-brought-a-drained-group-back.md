@@ -15,3 +15,5 @@ Stores use the same rule. A boot now judges only the last group in its logs, sin
 `nor_does_an_older_keys_launch_of_the_present_group` and `a_key_that_retires_a_thiefs_takes_the_volume_back_from_the_highest_number`. The simulator and the model of drains catch the planted bugs `NewerKeyOutranksTheGroup` and `OlderKeyLowersTheGroup`.
 
 **Cost.** No format changes. A new key takes a volume back from a thief's group only if the old key was retired before the signing. Programs of 0.7 keep the old rule.
+
+**What its tester tried.** A key's first signing from an old directory is refused, and a program of 0.7 follows a drain among new stores. But a later signing, once the old key is retired, asks no store, and lost an acked write (Z573).

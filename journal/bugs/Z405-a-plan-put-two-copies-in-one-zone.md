@@ -12,3 +12,5 @@ write acked.
 group's zones has a member in. Counts take the smaller of the group's zones and the config's.
 
 **Test.** `renamed_zones_change_no_group_and_never_pass_for_new_ones` and `a_host_that_turns_out_to_share_a_zone_leaves_before_another_joins_that_zone`
+
+**What its tester tried.** Renaming all three zones changed no group, and seven drains then kept each new host in its zone.

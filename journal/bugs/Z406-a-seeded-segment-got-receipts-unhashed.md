@@ -14,3 +14,5 @@ That covers a restored backup too, at a start or under a running store. A segmen
 `a_segment_that_was_copied_or_written_is_foreign_but_one_with_a_new_mode_is_only_touched` and `a_segment_that_was_never_hashed_or_has_failed_is_foreign`.
 
 **Cost.** One more sync for each segment, so that a power cut does not empty the list. A seeded or copied store gives no receipt for a volume until it has read all its segments.
+
+**What its tester tried.** Damaged segments restored into new directories got no receipt. Restored in place with `cp -a`, they did, and a write was acked (Z577).

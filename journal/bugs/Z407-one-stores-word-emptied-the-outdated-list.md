@@ -13,3 +13,5 @@ the command always listed nothing.
 **Test.** `one_zones_word_does_not_show_that_a_volume_has_left_its_group`, and the end of `every_check_fails_until_a_volume_that_another_directory_signed_is_merged_in`
 
 **Cost.** While two zones are down, every volume that has ever changed its group is listed.
+
+**What its tester tried.** The outdated list emptied only after each launch, in seven drains. A lying store was not tried, and reading found no way for one zone to empty it.

@@ -14,3 +14,5 @@ volume has been claimed, it needs every store of two other zones, as the boot do
 **Test.** `a_stop_is_not_safe_while_the_owner_cannot_reach_one_of_the_other_zones` and `after_a_recovery_a_stop_must_leave_every_store_of_two_zones`
 
 **Cost.** An owner that skips a zone blocks the stops of the zones that it uses, until it is moved.
+
+**What its tester tried.** In 39 stops, kills, pauses and wipes that `safe-to-stop` allowed under load, beside a revoked host and in one run with three stores of 0.7, no write or boot failed.

@@ -10,3 +10,5 @@ Found by: a tester of the operator's tools
 **Fix.** The loop breaks. The steps that replace a disk are chained to their check too.
 
 **Test.** The end of `no_write_fails_while_every_host_is_rebooted_and_a_disk_is_replaced`
+
+**What its tester tried.** The loop and its test were only read. Nothing was found.

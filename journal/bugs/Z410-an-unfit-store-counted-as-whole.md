@@ -16,3 +16,5 @@ and `no_number_of_counts_costs_more_than_a_reading_a_second`.
 
 **Cost.** About one sync and one reading a minute for each store, and up to ten syncs and one reading a second while it is counted. Each volume with an owner costs each of its stores a reading every 10 minutes,
 which is 400 a second for 40,000 volumes in groups of six. A count waits up to 3 s for a stalled disk.
+
+**What its tester tried.** A store with a full disk was not counted for any volume, and a revoked one counted as down. Stalled disks and a fenced owner's beats were not tried.

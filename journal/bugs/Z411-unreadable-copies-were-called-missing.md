@@ -13,3 +13,5 @@ The file is set aside only when a peer's or the owner's bytes are about to take 
 **Tests.** `files_that_no_store_may_read_are_not_called_missing_and_count_again_once_they_can_be_read` and `an_unreadable_file_keeps_its_name_until_true_bytes_take_that`.
 
 **Cost.** One more `open` for each new file. A file that a store of 0.7 has set aside must be renamed by hand.
+
+**What its tester tried.** Unreadable folders at a start, and unreadable files under running stores, gave `unavailable`. The volume booted at once after `chmod`.

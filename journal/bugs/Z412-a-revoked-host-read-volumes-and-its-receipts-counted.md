@@ -15,3 +15,5 @@ so a thief's receipt adds nothing, for programs of any release. [The design](../
 
 **Cost.** One reading a second for each store, and one new kind of answer that only new stores ask for. A store that starts while the cell is away takes no caller for a second.
 Until a revoked host is drained, each write of its group takes one more round trip between stores.
+
+**What its tester tried.** About 1,170 killed launches under load, beside a revoked home or spare and with one other zone failing, lost no write. Beside a revoked host and a store of 0.7, a volume's first write never gets its receipts (Z571).

@@ -12,3 +12,5 @@ Found by: a tester of segments. A reviewer found its siblings in `volume verify`
 **Tests.** `a_boot_a_write_after_a_touch_and_a_close_each_leave_a_disk_that_boots_after_a_power_cut`, `verify_judges_a_log_as_the_disk_has_it`, `a_segment_is_hashed_as_the_disk_has_it`
 
 **Cost.** Every boot and close reads its files from the disk. The figures are on that page.
+
+**What its tester tried.** Both first scripts pass, and with damage beneath the cache no boot, standby or write after a touch acked on a bad disk (ext4 and Btrfs; boot and touch also with `data=journal`). The fix brought Z581 (a repeated rsync no longer mends segments), Z583 (a slow disk fails every other boot) and Z587 (verify on a disk that went read-only), and missed Z586 (a close with `data=journal`).

@@ -14,3 +14,5 @@ Found by: a tester of segments, and a reviewer for merges
 **Cost.** One `statx` for each new segment, and a frozen table stays in memory for one more ack. `DiskOp` has a new variant, `Mend`.
 
 **What failed.** The spill's check first shared the merges' lane. Two tests showed that writes then waited for a slow merge.
+
+**What its tester tried.** With the mesh paused, about 140 new segments were overwritten, cut or deleted under random puts and deletes, some of them during a close. Every boot afterwards had every value.

@@ -12,3 +12,5 @@ Found by: a tester of segments
 **Tests.** `the_scrub_gives_its_verdict_only_once_it_has_read_each_segment_that_it_could_not_open`, `a_check_of_lengths_and_a_removal_that_meet_a_shortage_are_asked_for_again`
 
 **Cost.** None. While a segment cannot be opened, the scrub gives no verdict.
+
+**What its tester tried.** The first script passes, and the scrub reported a segment that was damaged beneath the cache, on ext4 and on Btrfs.

@@ -14,3 +14,5 @@ Found by: the checker of the promises
 **Cost.** A close takes one `statx` for each segment.
 
 **Rejected.** A file of zeros under the segment's own name. The next `rsync` would copy it over the sound file in a backup.
+
+**What its tester tried.** A segment that was deleted just before a close got its note, and a boot with `--check-later` read the new key and gave no wrong value. After SIGTERM, which `kv` does not catch, the note must be made by hand, as the guide says.

@@ -16,3 +16,5 @@ Found by: a tester of the core
 **Rejected.** If `run` polled the table, writes would be acked between two polls. If the platform opened the directory again by the machine's path, the enclave would get past a read-only mount and the modes of the directories above.
 
 **What remains.** It needs a platform of 0.8 that can see the host's process.
+
+**What its tester tried.** A rename ends the program, as it should. But a new disk that is mounted at the bound path, or a relaunch inside the same container, still gets writes acked (Z580).

@@ -20,3 +20,5 @@ takes the last attempt starts the lockout's timer, which counts only if the gues
 **Cost.** A charge always adds 33 bytes, so a full volume refuses a guess, which spends nothing. One that had spilled did so already. The record's format is the same.
 
 **Rejected.** To admit any short write that adds nothing would let ordinary traffic spend the room for deletions.
+
+**What its tester tried.** The first script passes, and 23,511 requests across about 240 kills matched a model, with no lockout ending early. A right last guess leaves a timer that ends a later lockout at once, if a launch without `--lockout` came between (Z605).

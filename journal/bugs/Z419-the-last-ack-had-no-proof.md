@@ -23,3 +23,5 @@ On a shared and busy machine, `kv` took this long to exit after its last write. 
 |---|---|---|
 | One copy | 9.6, 9.3 | 14.3, 21.3 |
 | Three copies | 3.3, 3.6 | 5.8, 7.2 |
+
+**What its tester tried.** A tester saw `mesh_behind` after a close, an idle second and a kill, steady reads, a later launch that only read, and copies by cp and rsync, and no false alarm on volumes that lost nothing or on a frozen disk. A takeover or SIGTERM within the second still leaves no proof (Z591), and after a healing an old backup is called `forked` (Z592); own files, the mount and mixed releases were only read.

@@ -16,3 +16,5 @@ What opens is judged like the boot's own disk, against a head that is read after
 `one_zones_proof_stops_the_boot_and_outlasts_a_volume_that_goes_on_without_it` plays it on real processes, in place of the test that asserted the bad outcome.
 
 **Cost.** The first boot after a recovery takes two seconds longer while any store of the group is away or mending. A hostile store can stretch that to about 22 s by sending a long log.
+
+**What its tester tried.** A tester read it, and in nine recorded recoveries from old disks, at least eight of them with a lagging zone, no lost volume served. The two seconds' wait for a dead host made no standby take over, even with timeouts of 2 s, and no store kept a proof in runs without a loss.

@@ -19,3 +19,5 @@ So a plan now takes a generation above that of every cell in the mesh directory.
 and on real processes `a_volume_that_leaves_after_a_recovery_uses_no_lost_counter_again` and `a_successor_has_a_generation_that_no_other_cell_can_have_passed_on`.
 
 **Cost.** A volume that is moved before its first boot waits for every store of two zones at that boot. Generations are used up by the whole mesh, and no longer by each cell. There are 65,535.
+
+**What its tester tried.** A tester recovered two cells at once, with their steps in three orders, and each finished. No volume that had lost writes served after a move, in 102 recorded checks.

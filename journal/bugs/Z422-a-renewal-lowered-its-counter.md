@@ -13,3 +13,5 @@ With more than a window of writes waiting, the owner's counter fell below its ca
 **Test.** `an_owner_whose_new_epoch_is_not_above_its_counters_ends`
 
 **Cost.** Beside a cell below level 8, such a program exits and boots again.
+
+**What its tester tried.** A tester read it. In recorded runs with recoveries and moves under load, no counter fell and every read fitted; a cell below level 8 was not tried.

@@ -12,3 +12,5 @@ Found by: a tester of the clients, and a reviewer who found a second route
 **Test.** `rows_from_a_snapshot_that_is_taken_after_the_first_batch_are_confirmed_too`
 
 **Cost.** One round of the mesh, only for a cursor that takes its snapshot late.
+
+**What its tester tried.** Its script passes. Reading found no other way out for a paused query's rows.

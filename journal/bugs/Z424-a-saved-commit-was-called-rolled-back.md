@@ -12,3 +12,5 @@ Found by: a tester of the clients
 **Test.** `a_commit_that_was_sent_fails_only_in_doubt`. It needs the real sizes: with the unit tests' shrunken ones, no size in two searches made the commit fail.
 
 **Cost.** None.
+
+**What its tester tried.** Its script passes. `OR FAIL` keeps its constraint's error and earlier rows, and another error under it saves nothing.

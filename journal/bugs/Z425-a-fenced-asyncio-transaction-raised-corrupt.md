@@ -14,3 +14,5 @@ Found by: a tester of the clients
 **Cost.** A transaction whose read has failed blocks the event loop for one round.
 
 **Rejected, on paper.** Giving the error to the awaiting task would let a later success pass for this write's ack. A neutral error at once would not tell a program that it is fenced.
+
+**What its tester tried.** Its script passes. A fenced owner also got `fenced` from a conditional batch, a scan in a body, a body that swallows or wraps the failed read, and both forms of `usage`.

@@ -12,3 +12,5 @@ Found by: a tester of the mount
 **Test.** `a_reset_in_the_middle_of_an_upload_stays_a_reset`, and `a_client_that_sends_on_after_the_programs_last_reply_gets_that_and_then_a_reset`
 
 **Cost.** A client that sends on after the program has closed is now reset, as by plain TCP.
+
+**What its tester tried.** Its script passes. Thirteen cases of half-closes, resets, late requests, slow readers and an exit ended as on plain TCP, or delivered more of the reply.

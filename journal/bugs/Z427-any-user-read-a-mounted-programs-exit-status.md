@@ -13,3 +13,5 @@ Worse, a signal could interrupt the wait. [A thread's exit left its process aliv
 **Left to try.** An `exit` that is interposed through `LD_PRELOAD`. [A page](../exit-codes.md) has the options, and what cannot be hidden.
 
 **Tests.** `known_issue_the_host_does_not_learn_the_programs_exit_code` is expected to fail. `limit_the_host_learns_the_exit_code_of_a_programs_child` shows the limit.
+
+**What its tester tried.** Go, Node, bash and PostgreSQL got the right exit codes, also beside writers and signals. But any user still learns whether the code was 0 (Z600), a worker thread's exit(1) can leave its process alive (Z601), and dash's `exit 3` can become a segmentation fault (Z602).

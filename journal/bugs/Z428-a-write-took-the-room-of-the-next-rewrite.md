@@ -15,3 +15,5 @@ Found by: a tester of clients
 **Tests.** `a_transaction_that_would_spill_beside_long_logs_waits_for_a_checkpoint`, and the random writes beside it, in `crates/program/sdk/tests/volume/room.rs`.
 
 **Cost.** See [the rule's page](../room.md#cost).
+
+**What its tester tried.** Random SQL transactions and puts, with kills and short launches, on ext4, XFS, Btrfs, a quota and signed space, lost nothing, and each volume that 0.8 alone had filled could be emptied and written again. But a full small volume ends with `io` when it overwrites keys (Z620).

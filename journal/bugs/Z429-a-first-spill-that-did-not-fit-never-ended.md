@@ -15,3 +15,5 @@ A spill or a merge that has found the disk full no longer counts as making room.
 `and_out_of_its_signed_space` in `crates/cli/tests/cluster/room.rs`.
 
 **Cost.** A volume with one copy needs about 270 MiB to pass 128 MiB.
+
+**What its tester tried.** Volumes passed their first spill or were refused before it, and three that 0.7 had left in a stuck spill got out by deleting. But refused writes that are tried again starve that spill, and a mount hangs in it (Z625).

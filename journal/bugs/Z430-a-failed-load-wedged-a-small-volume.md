@@ -13,3 +13,5 @@ Found by: a tester of clients
 **Tests.** `a_volume_gets_out_of_a_full_tmpfs` and those after it, in `crates/cli/tests/cluster/room.rs`.
 
 **Cost.** A volume with no segments holds a little under half of its disk.
+
+**What its tester tried.** Refused SQL loads, in random runs, never wedged a small volume that had its disk to itself.

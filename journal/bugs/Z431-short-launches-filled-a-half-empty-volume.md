@@ -16,3 +16,5 @@ quarter of the timeout. The reserve counts each run's own largest segment.
 **Cost.** Such a close or first write can take 2.5 s longer.
 
 **What failed.** One step of a merge for each launch. [The rule's page](../room.md#what-failed) says why.
+
+**What its tester tried.** Random runs in which a third of the steps ended the launch never made a half-empty volume full. I did not try hundreds of launches of one write each.

@@ -14,3 +14,5 @@ planned afresh, with the deletions that have come since.
 **Tests.** `a_volume_that_has_shrunk_keeps_room_to_merge_its_large_segments` and the test after it, in `crates/program/sdk/tests/volume/room.rs`, and a planted flaw of the model.
 
 **Cost.** Such a volume is full sooner, until a merge has rewritten its large segments.
+
+**What its tester tried.** Large volumes on XFS, Btrfs, a quota and signed space took writes again after every key was deleted. I did not try one that had shrunk from gigabytes.

@@ -16,3 +16,5 @@ Only a log may take the last 256 KiB. With no `fallocate`, the file is filled wi
 **Cost.** None on a disk with room. A block that is freed is anyone's for a moment, so such a program can still take a little at each step.
 
 **What failed.** Taking room back at once, with no pause: the reserve still ran out within a minute. [The rule's page](../room.md#options-that-were-weighed) has the options that were not tried, and why.
+
+**What its tester tried.** A small volume's reserve served deletions on a disk that another file had filled. Its search for a quota makes neighbours under that quota fail (Z621), and a stale figure refuses a write long after room has come back (Z622). I did not try a neighbour that writes all the time.

@@ -13,3 +13,7 @@ Found by: a tester of the mount
 **Test.** `launches_that_only_print_leave_the_room_for_removals`, in `crates/cli/tests/cluster/mount/full_disks.rs`.
 
 **Cost.** A later launch does not show what one printed while the volume was full.
+
+**What its tester tried.** The first script passes, with `rm` succeeding at once after 100 restarts. Disks of 48 and 400 MB that one long write had filled were freed by the next launch.
+
+**What its tester tried.** A mount that had filled ext4, tmpfs or its signed space was freed by the first launch of `rm`, after two launches that overwrote. I did not try a hundred restarts.

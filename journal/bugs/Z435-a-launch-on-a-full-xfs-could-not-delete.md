@@ -13,3 +13,5 @@ Found by: a tester of large volumes
 **Test.** `so_it_does_where_even_an_empty_file_needs_room`, in `crates/cli/tests/cluster/room.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** Random kills and launches on a full XFS of 320 MiB could always delete, with keys and with SQL.

@@ -18,3 +18,5 @@ Runs of far shorter entries are merged into the oldest once they could have repl
 **Cost.** One more system call for each removed segment. A volume with many short values between long ones may make a needless full merge or two in each launch.
 
 **Rejected.** To weigh every entry as one of the oldest run's would have such a volume rewritten at every spill.
+
+**What its tester tried.** Not tried.

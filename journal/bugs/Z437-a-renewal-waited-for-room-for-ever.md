@@ -12,3 +12,5 @@ Found by: a tester of the core
 **Test.** `an_owner_with_no_room_to_write_its_state_afresh_ends_and_the_next_launch_serves`
 
 **Cost.** The writes that were in doubt are not saved, as with any program that exits after a recovery.
+
+**What its tester tried.** Its first script passes, and a large volume served again. With three copies on stores that lack the room, the owner still hangs (Z593).

@@ -12,3 +12,5 @@ Found by: a tester of the public interfaces
 **Test.** `a_write_that_starts_a_file_waits_for_a_descriptor_and_the_instance_goes_on`
 
 **Cost.** None.
+
+**What its tester tried.** A Python program left itself 0 to 3 descriptors at random for 45 s under writes, with a small volume and a large one. Only reads of segments failed meanwhile, and both went on, closed and booted.

@@ -12,3 +12,5 @@ Found by: a tester of segments
 **Test.** `no_read_fails_on_a_segment_that_was_replaced_before_any_met_its_damage`
 
 **Cost.** A read of a damaged block is made twice.
+
+**What its tester tried.** The first script passes. No other route was tried.

@@ -14,3 +14,5 @@ frozen for it. Any other trouble is one row.
 **Test.** `neither_an_unlaunched_volume_nor_one_of_a_lost_cell_holds_up_the_others`
 
 **Cost.** A lost cell's volumes keep their room, since no cell will ever tell the stores to delete them.
+
+**What its tester tried.** A volume that was created and never launched blocked no stop. A lost cell was not tried.

@@ -12,3 +12,5 @@ host back.
 `config check` warns of a group's host that is not listed.
 
 **Test.** `a_merge_takes_new_hosts_and_names_the_other_differences`
+
+**What its tester tried.** Merges in both directions took the new host, and named the one whose entry differed.

@@ -15,3 +15,5 @@ A store's word rules out only the pairs that include its own zone, so a hostile 
 **Test.** `a_drained_zone_does_not_vouch_for_a_recovered_head`, with the planted bug `DrainedZoneCountsAsWhole`, and `the_two_other_zones_do`.
 
 **Cost.** After a recovery in the middle of a drain, the old manifest needs both other zones. The new one needs any two.
+
+**What its tester tried.** A tester's 120 recorded checks of a lost drain held. `safe-to-stop` does not know the new rule (Z590), and hosts that were off during the drain and have had no export still let the old manifest boot (Z594).

@@ -12,3 +12,5 @@ Found by: a tester of the clients and connectors
 **Test.** `a_proxy_that_is_killed_gives_a_waiting_client_no_orderly_close`
 
 **Cost.** Two system calls for each connection, at each end.
+
+**What its tester tried.** Its script passes. A client's reset in mid-upload reaches the program as a reset, and a last reply of 6 MiB survives the program's exit.

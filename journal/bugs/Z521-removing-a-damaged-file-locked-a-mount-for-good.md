@@ -22,3 +22,5 @@ Keeping the sweep's place in the mark was not enough, since the damaged block ca
 **Cost.** One more lookup for each removal or truncation, in place of its last search.
 
 **Tests.** `a_damaged_file_can_be_removed_by_its_launch_or_by_the_next`, `a_damaged_file_can_be_emptied_and_none_of_it_comes_back`, `a_boot_does_without_the_record_and_the_version` and `a_file_never_grows_over_old_blocks_whose_mark_cannot_be_found`.
+
+**What its tester tried.** The first script passes, and a file with some hundreds of damaged bytes was removed. One that also ends in a cut write cannot be removed (Z604).

@@ -12,3 +12,5 @@ Found by: a tester of the clients and connectors
 **Test.** `an_interrupt_between_two_batches_stops_the_query_and_no_later_call`
 
 **Cost.** None.
+
+**What its tester tried.** Its script passes. An interrupt stops a paused query in a transaction and in a closure, and harms neither the commit nor a later query. Rows that another call had already fetched are still given.

@@ -13,3 +13,5 @@ Found by: a tester of mounted programs
 The server could fail a read-ahead, which the kernel would ignore. But a request does not say whether it is one. A wrong guess would hand the program an `EIO` of its host's choosing, which it might take for an absent record.
 
 **Tests.** `a_read_that_ends_just_short_of_damage_succeeds` and `a_scan_that_ends_just_short_of_damage_succeeds`.
+
+**What its tester tried.** With two damaged places in each of 58 segments, 330,000 gets, 303 prefetches and 600 scans gave no wrong answer. A scan failed outside the damage only when it ended exactly at a damaged block's first key.

@@ -12,3 +12,5 @@ Found by: a tester of the clients and connectors
 **Test.** `a_journal_in_sqlites_own_memory_is_not_taken_up`
 
 **Cost.** The pragma answers with the old mode. It is one more change to SQLite's source.
+
+**What its tester tried.** Its script passes. The mode is ignored for `main`, `temp` and an attached temporary database too.

@@ -13,3 +13,5 @@ A reply that rests on a failed call was sent after the abort, so it never leaves
 **Cost.** One `poll` for each round of replies.
 
 **Tests.** `no_reply_is_released_once_the_device_shows_an_error` and `a_launch_ends_once_its_mount_is_aborted`.
+
+**What its tester tried.** Twelve aborts under a busy Redis, half of them with the nodes stopped, each ended the launch with 1 and lost no answered write. A launch that was killed with dirty mapped pages left no process behind.

@@ -12,3 +12,5 @@ Found by: a tester of the operator's tools
 **Test.** `a_restore_is_no_deletion_though_one_was_rolled_back_before_it`
 
 **Cost.** None.
+
+**What its tester tried.** Its script passes. Nothing else was tried.

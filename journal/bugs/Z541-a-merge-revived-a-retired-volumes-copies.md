@@ -13,3 +13,5 @@ been signed again.
 mark in the register. If the cell is down, the room stays taken until a later merge with a copy that has the retirement.
 
 **Test.** `a_merge_does_not_give_a_retired_volume_its_room_back`
+
+**What its tester tried.** A retirement in the other directory was taken by the merge, and the volume left the outdated list. A merge back did not revive it.

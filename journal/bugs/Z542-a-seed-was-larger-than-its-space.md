@@ -10,3 +10,5 @@ Found by: a tester of the operator's tools
 **Fix.** It refuses unless the space is an eighth larger than the files.
 
 **Test.** `a_seed_must_fit_its_space_and_can_be_repeated_after_the_old_program_has_written`
+
+**What its tester tried.** Only read. A seed of 72 MiB under a space of 1 GiB worked.

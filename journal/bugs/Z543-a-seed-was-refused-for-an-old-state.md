@@ -12,3 +12,5 @@ Found by: a tester of the operator's tools
 **Test.** `a_seed_must_fit_its_space_and_can_be_repeated_after_the_old_program_has_written`
 
 **What failed.** Refusing only once the store's head names a group let a seed through just after the first launch, before the store had heard of that ack.
+
+**What its tester tried.** A second seed after the old program had written again was taken, and one after the first launch was refused. Seeding old files into a wiped store did no harm.

@@ -10,3 +10,5 @@ Found by: a tester of the operator's tools
 **Fix.** Signing exits 3 unless a holder shows a head with no group, or every store says that it lacks the head.
 
 **Test.** `a_newer_key_signs_nothing_in_a_directory_that_has_missed_a_drain`
+
+**What its tester tried.** With two stores down and the third wiped, signing one copy exited 3. With a holder up, it exited 2.

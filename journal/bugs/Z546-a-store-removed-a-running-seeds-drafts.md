@@ -10,3 +10,5 @@ Found by: a tester of the operator's tools
 **Fix.** The seed copies into a hidden folder beside that one, and moves the files in at the end.
 
 **Test.** `a_seed_puts_nothing_in_the_volumes_folder_until_it_has_copied_every_file`
+
+**What its tester tried.** A seed that fails leaves its hidden folder for good, which kept a store's disk full (Z572).

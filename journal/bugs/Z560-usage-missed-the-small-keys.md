@@ -12,3 +12,5 @@ Found by: the tester of the fixes of SQL, names and the gate
 **Test.** `neither_usage_nor_a_verifier_overlooks_small_values_beside_many_deletions`
 
 **Cost.** None. Small keys can still be undercounted beside both large values and deletions of absent keys.
+
+**What its tester tried.** The first script passes. The count of bytes still misses the small values: 33,000 for 23,000 records of about 27 bytes.

@@ -12,3 +12,5 @@ Found by: the tester of the fixes of SQL, names and the gate
 **Test.** `a_program_that_replaces_a_function_everywhere_writes_in_its_first_transaction`
 
 **Cost.** Connections that differ in their functions rebuild the index in turns, even in transactions that only read.
+
+**What its tester tried.** The first script passes, and so do a savepoint, a script, `executemany`, `autocommit=False`, `query_only`, and a `BEGIN` beside a writer or an open cursor. Where connections differ in their functions, a reader's `BEGIN` can make another's open transaction fail with "database is locked".

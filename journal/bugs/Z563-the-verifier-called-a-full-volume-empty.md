@@ -12,3 +12,5 @@ Found by: the tester of the fixes of SQL, names and the gate
 **Test.** `neither_usage_nor_a_verifier_overlooks_small_values_beside_many_deletions`
 
 **Cost.** Deleted values count until a merge drops them.
+
+**What its tester tried.** The first script passes. The upper bound was about four times the true size after a sort.

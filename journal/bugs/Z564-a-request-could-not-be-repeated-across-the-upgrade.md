@@ -12,3 +12,5 @@ Found by: the tester of the fixes of SQL, names and the gate
 **Test.** `a_lone_cell_of_0_7_gives_each_name_to_one_command_before_and_after_its_upgrade`
 
 **Cost.** Two more commits, for such a retry.
+
+**What its tester tried.** The retry after the upgrade passes. The killed job's retry in a cell of 0.7 is still refused, now with the true reason, so the first script still exits 1.

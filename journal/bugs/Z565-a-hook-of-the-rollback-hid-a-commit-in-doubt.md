@@ -12,3 +12,5 @@ Found by: the tester of the fixes of SQL, names and the gate
 **Test.** `test_nor_does_one_that_meets_a_stall_even_in_the_rollback_of_a_commit_in_doubt`
 
 **Cost.** A hook's failure in any rollback is in doubt.
+
+**What its tester tried.** The first script passes, and so do the pool's `checkin` and `reset` hooks. An engine's `handle_error` hook still hides a Core commit that is in doubt (Z614).

@@ -12,3 +12,5 @@ Found by: a tester of the stores and their tools, on real processes
 **Test.** `no_spare_has_lost_anything_because_another_zone_was_down_for_a_first_launch`, `a_new_disk_is_cleared_by_its_own_zone_or_by_both_others` and the model `held_advance.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** Its script passes. Drains of twelve volumes, with three and six hosts and the old host up or dead, all ended with a clean count.

@@ -12,3 +12,5 @@ Found by: a tester of the stores and their tools, on real processes
 **Test.** `a_volumes_first_write_is_acked_beside_a_revoked_host_and_a_store_of_0_7`, and the expected failure `known_issue_so_is_that_of_a_seeded_volume_with_a_checkpoint`.
 
 **Cost.** One more message to each peer for a first write beside a revoked host.
+
+**What its tester tried.** Its script passes. Nothing further was tried.

@@ -12,3 +12,5 @@ Found by: a tester of the stores and their tools, on real processes
 **Test.** `a_seeds_folder_is_removed_only_once_its_lock_is_free` and `a_seed_puts_nothing_in_the_volumes_folder_until_it_has_copied_every_file`.
 
 **Cost.** A store has one more thread, which lists its directory every ten seconds.
+
+**What its tester tried.** Its script passes, and an ordinary seed still works. A killed seed was not tried.

@@ -12,3 +12,5 @@ Found by: a tester of the stores and their tools, on real processes
 **Test.** `nor_does_a_key_that_has_signed_there_before_once_any_key_is_retired`.
 
 **Cost.** In such a mesh, signing a volume that has data needs its cell and stores in two zones, or `--any-group`.
+
+**What its tester tried.** Its script passes. With a signer floor set, idle, unlaunched and busy volumes were signed, with one zone down too, and a drain finished; a seeded volume that was not yet launched is refused while one other store is down.

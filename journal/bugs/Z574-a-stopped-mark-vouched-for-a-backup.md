@@ -15,3 +15,5 @@ that the store's own write would leave, so it passes. Writing the history afresh
 **Test.** `a_running_stores_backup_is_a_new_disk_even_if_it_is_restored_in_place`, and the expected failure `known_issue_a_backup_is_a_new_disk_though_a_plain_cp_restores_it_over_a_killed_store`.
 
 **Cost.** A killed store's directory counts as new if the history's owner, mode or links change before the next start.
+
+**What its tester tried.** Its script passes. The count stayed clean after each of six stores was killed, and after each was stopped and copied to a new directory.

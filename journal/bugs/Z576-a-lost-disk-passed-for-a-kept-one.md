@@ -12,3 +12,5 @@ Found by: a tester of the stores and their tools, on real processes
 **Test.** `a_directory_with_no_history_is_new_though_it_has_volumes`, `a_history_outlasts_a_torn_entry_but_not_its_volumes_files`, and the model's planted bug `NoHistoryCountsAsKept`.
 
 **Cost.** After the stores' upgrade from 0.7, each volume needs one launch or 16,384 writes before `--fewer-than 3` passes.
+
+**What its tester tried.** Its script passes by all three routes. Six stores were upgraded from 0.7 under a writing owner with no failed write, and one launch then cleared each volume, as the manual says.

@@ -12,3 +12,5 @@ Found by: a tester of the stores and their tools, on real processes
 **Test.** `a_segment_that_was_copied_or_written_is_foreign_but_one_with_a_new_mode_is_only_touched`.
 
 **Cost.** Receipts wait for the hashing after a `chown` of a stopped store, or after a link that came and went between two looks.
+
+**What its tester tried.** Its script passes. Nothing further was tried.

@@ -16,3 +16,5 @@ So it was when the directory was renamed, as in [Z417](Z417-a-container-acked-in
 
 **Open.** A second launch in the container is handed the renamed directory, which has the latest state, and nothing in it tells of the old name. The fix to try is for the platform to remember each
 mount's first root, by `STATX_MNT_ID_UNIQUE`, which needs Linux 6.8. The test is `known_issue_a_second_launch_in_one_container_notices_a_replaced_directory`.
+
+**What its tester tried.** Its script passes for a mounted and for a swapped disk. A second launch in one container still acks, as the known issues say.

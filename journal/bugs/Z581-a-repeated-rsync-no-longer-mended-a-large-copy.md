@@ -12,3 +12,5 @@ Found by: the tester of the fixes of syncs and healing
 **Test.** `a_segment_is_hashed_as_the_disk_has_it_and_repaired_from_the_cache`
 
 **Cost.** A damaged segment is hashed a second time.
+
+**What its tester tried.** Its script passes. Nothing further was tried.

@@ -12,3 +12,7 @@ Found by: the tester of the fixes of syncs and healing
 **Test.** `a_launch_that_fails_heals_its_volume_before_it_exits`
 
 **Cost.** On a disk that never works again, such a launch never exits.
+
+**What its tester tried.** Its script passes. A mounted program still exits at once when it is fenced, its directory moves, ext4 aborts or XFS shuts down; after a forced shutdown of ext4 it waits to heal, with no error line, until it is fenced or `--stop-timeout` follows a SIGTERM.
+
+**What its tester tried.** Its script still passes after the fix of Z631.

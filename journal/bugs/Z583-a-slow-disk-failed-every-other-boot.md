@@ -12,3 +12,5 @@ Found by: the tester of the fixes of syncs and healing
 **Test.** `a_boots_sync_reports_each_piece_that_it_has_read_back`
 
 **Cost.** None. A boot and a close on such a disk still take as long as the read, where 0.7 read the cache.
+
+**What its tester tried.** Its script passes. A close on such a disk still gives up at its timeout, and a sample then exits 0 in silence (Z632).

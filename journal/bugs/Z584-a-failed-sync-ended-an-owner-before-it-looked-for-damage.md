@@ -12,3 +12,7 @@ Found by: the tester of the fixes of syncs and healing
 **Test.** `an_append_that_fails_still_looks_for_damage_to_the_older_files`
 
 **Cost.** None in plain use. It missed damage beneath the cache, which is [Z631](Z631-a-failed-write-did-not-read-the-disk-for-damage.md).
+
+**What its tester tried.** Its script passes. The same fault still loses the volume if the device itself did the damage (Z631).
+
+**What its tester tried.** Its script still passes after the fix of Z631.

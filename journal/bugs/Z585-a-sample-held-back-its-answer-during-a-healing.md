@@ -12,3 +12,5 @@ Found by: the tester of the fixes of syncs and healing
 **Test.** `a_sample_answers_before_it_waits_for_its_close`
 
 **Cost.** None.
+
+**What its tester tried.** Its script passes, and the sample answered while it waited to heal on an ext4 that was shut down.

@@ -12,3 +12,5 @@ Found by: the tester of the fixes of syncs and healing
 **Test.** `a_close_reads_the_disk_even_where_a_direct_read_would_be_served_from_the_cache`
 
 **Cost.** On such file systems and on Btrfs, a close reads its logs and checkpoints from the disk.
+
+**What its tester tried.** Its script passes. On XFS too, a close healed damage beneath the cache.

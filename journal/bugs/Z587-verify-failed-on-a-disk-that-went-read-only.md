@@ -12,3 +12,5 @@ Found by: the tester of the fixes of syncs and healing
 **Test.** `only_a_launch_that_will_write_needs_a_file_that_can_be_synced`
 
 **Cost.** None.
+
+**What its tester tried.** Its script passes. Nothing further was tried.

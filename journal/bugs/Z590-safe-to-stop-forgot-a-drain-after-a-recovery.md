@@ -12,3 +12,5 @@ Found by: a tester of the recovery fixes
 **Test.** `after_a_recovery_no_host_of_the_other_zones_is_safe_to_stop_while_one_zone_is_drained`
 
 **Cost.** The tool assumes that every store knows of the plan. So it may refuse a stop that would be safe because the plan is not yet published.
+
+**What its tester tried.** The first script passes. I read the rule that the tool and the boot now share and found no gap, but ran no other route.

@@ -13,3 +13,5 @@ A checkpoint that skips the log, and the write after a proof that found no room,
 **Test.** `a_backup_that_ends_in_a_proof_is_stale_after_a_healing_and_not_forked`
 
 **Cost.** None. The same disks boot, and the same are refused.
+
+**What its tester tried.** The first script passes, and the old copy is called `stale`. I read the change and ran no other route.

@@ -13,3 +13,5 @@ Counting the stores' refusals would end it sooner. But a full store may be one o
 **Test.** `an_owner_ends_if_its_stores_have_no_room_to_write_its_state_afresh`
 
 **Cost.** An owner with waiting writes also exits with code 3 if two zones are away for that long during its rewrite. Before, it carried on when they came back.
+
+**What its tester tried.** The first script passes. Owners carried on with links to the stores of 20 and 40 Mbit/s, with two stores paused for 15 s, and after a long outage whose new charter was not published. With 8 Mbit/s an owner now exits though its stores are healthy, where 0.7 carries on (Z640).

@@ -12,3 +12,5 @@ Found by: the tester of the recovery fixes
 **Test.** `a_plan_fails_if_silent_stores_keep_it_from_replacing_a_group`
 
 **Cost.** None. The warning before the error still counts such a volume as one that lags.
+
+**What its tester tried.** Its script passes, and a drain with one dead host is still planned. Once no store of a replaced group answers, even one that never started, `stores plan` and the count exit 3, as the manual now says.

@@ -10,3 +10,5 @@ Found by: a tester of the mount's fixes
 **Fix.** The listener is [undone](../exit-codes.md#why-it-was-undone). The cost is that Z427 is open again.
 
 **Test.** `a_failing_exit_keeps_its_code_under_a_storm_of_signals`.
+
+**What its tester tried.** The first script passes: all 2,400 subshells exited with 3.

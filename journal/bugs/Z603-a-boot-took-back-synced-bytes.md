@@ -13,3 +13,5 @@ The second fix of [Z380](Z380-a-host-could-wind-redis-back-with-a-torn-write.md)
 **Cost.** Z380 is open again for a Redis that is started without the guide's script.
 
 **Test.** `the_part_that_a_killed_writer_has_left_is_still_there_at_the_next_launch`.
+
+**What its tester tried.** The first script passes, with the same size before and after the restart. Redis under the guide's script kept all of about 4,900 transactions whole through 65 kills and stops of its four kinds of process, half of them just after a rewrite was asked for.

@@ -11,3 +11,5 @@ The second fix of [Z380](Z380-a-host-could-wind-redis-back-with-a-torn-write.md)
 **Fix.** A lookup changes nothing, since [nothing is taken back](Z603-a-boot-took-back-synced-bytes.md).
 
 **Test.** `a_damaged_file_can_be_looked_up_whatever_follows_its_inode`.
+
+**What its tester tried.** The first script passes, and the first `rm` succeeds.

@@ -13,3 +13,7 @@ Found by: a tester of the fix of [Z418](Z418-a-full-limiter-locked-an-account-on
 **Test.** `nor_does_it_for_a_lock_by_a_launch_with_no_lockout`, in `crates/program/samples/src/limiter/tests.rs`.
 
 **Cost.** One more lookup for that charge.
+
+**What its tester tried.** The first script passes, and the guess is answered `locked`. I read the change and ran no other route.
+
+**What its tester tried.** Its script passes. I read the change, and tried no other route.

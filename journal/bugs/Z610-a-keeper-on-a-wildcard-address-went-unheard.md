@@ -16,3 +16,5 @@ operator's machine, which may drop the answer now. That falls under the limit on
 **Test.** `a_keeper_may_answer_from_another_of_its_addresses`, in `crates/operator/ops/src/asking/parked_sign.rs`.
 
 **Cost.** One more datagram for each attempt. Such a keeper's answer is read only after a third of the timeout.
+
+**What its tester tried.** The first script passes, and `cell give-up` refuses the parked cell. IPv6 and firewalls were not tried.

@@ -17,3 +17,5 @@ that the directory does not know to be replaced, as in `status`.
 **Tests.** `so_it_does_if_the_directory_learned_of_it_only_by_recovering_that_cell` and the next, in `crates/cli/tests/cluster/recovery/copies/late_revocations.rs`.
 
 **Cost.** Tools up to 0.5 wrote no notes, so a floor that they gave to one cell alone needs `--other-cells-differ`.
+
+**What its tester tried.** Both routes of the first script pass. Ordinary recoveries after a power cut went through twice running, for one cell and for two in either order, also with revocations given to both cells, to one alone, and before the second was founded.

@@ -15,3 +15,5 @@ They name it as a possibility, whether or not a link is cut. The leader's own re
 
 **Tests.** `a_cell_that_awaits_its_activation_says_what_ends_the_wait_for_an_unheard_founder`, in `crates/operator/ops/src/asking/status/tests.rs`. The expected failure is
 `known_issue_a_cell_is_activated_though_its_leader_cannot_hear_one_founder`, in `crates/cell/node-core/tests/cell/unwritten_founders.rs`.
+
+**What its tester tried.** The first script passes. The manual's remedy works as written: `status` notes the link, `apply` succeeds once that founder is stopped, and the data is there after it restarts.

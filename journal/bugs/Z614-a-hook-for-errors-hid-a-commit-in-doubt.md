@@ -12,3 +12,5 @@ Found by: the tester of the operator's fixes
 **Test.** `test_nor_does_a_hook_that_is_told_of_an_error_in_doubt`
 
 **Cost.** That method is private to SQLAlchemy. The import fails if a release drops it.
+
+**What its tester tried.** Its script passes, and a lone statement under AUTOCOMMIT with such a hook is in doubt too.

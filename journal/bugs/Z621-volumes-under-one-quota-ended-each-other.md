@@ -13,3 +13,5 @@ Found by: a tester of [the rule for room](../room.md)
 **Test.** `small_volumes_under_one_quota_leave_each_other_its_room`, in `crates/cli/tests/cluster/room.rs`.
 
 **Cost.** A single write of over 16 MiB can meet a quota that no probe has found yet, and end the launch with `io`.
+
+**What its tester tried.** Its script passes, twice. With the smaller probe, bursts of writes and one large SQL transaction under a quota of 60 or 100 MiB were refused with `too_large`, never `io`, and the volumes could be emptied.

@@ -13,3 +13,7 @@ Found by: a tester of [the rule for room](../room.md). It is the rest of [Z91](Z
 **What is left.** It cannot always be emptied a little at a time. That would need a checkpoint that is written in parts, which is a spill, and a host must not be able to force one.
 
 **Tests.** `deletions_that_free_too_little_leave_room_for_one_that_frees_it_all`, and the known issue after it, in `crates/program/sdk/tests/volume/room.rs`.
+
+**What its tester tried.** Its script passes as it is, and with `old` or `--free 0.1 --step 5` it still sticks, as the known issue says, though `DROP TABLE` then works. Up to 19 SQL deletions ended the launch with `io` before the first `too_large`. The room that is now kept refuses even the first deletion of a volume with no reserve, which `kv` cannot get out of (Z650).
+
+**What its tester tried.** Its script still passes after the fix of Z650: all 600 rows were deleted with no failed launch.

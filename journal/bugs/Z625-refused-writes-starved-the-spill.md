@@ -13,3 +13,5 @@ Found by: a tester of [the rule for room](../room.md)
 **Test.** `refused_writes_ask_the_disk_one_question_at_a_time`, in `crates/program/sdk/tests/volume/room.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** The mount's script passes three times, on 335 and 350 MiB, and with the retrying clients puts were taken again after 9 s. A mount kept its files' checksums over several launches on a tight ext4 and a roomy XFS, and `rm` freed the full one. I did not try three copies or signed space.

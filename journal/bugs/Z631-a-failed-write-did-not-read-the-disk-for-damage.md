@@ -12,3 +12,5 @@ Found by: the second tester of the fixes of the stores and of healing
 **Test.** `an_append_that_fails_reads_the_disk_for_damage`
 
 **Cost.** The error comes only after one read of the logs and checkpoints. If the file system takes no more syncs at all, nothing is read, and the program ends as before.
+
+**What its tester tried.** Its script passes. With failing writes and no damage (idle, after a relaunch, under load, and with the file system shut down) the owner ends with `io` at once, as 0.7 does when idle, and every acked key reads back; if reads fail too, it reports damage and keeps running until the disk is back, and loses nothing (Z660).

@@ -34,3 +34,5 @@ The same steps lose the write under 0.6 alone, so the upgrade takes nothing away
 A recovery from old copies of every log stays [a limit](../../docs/understand/limits.md#every-disk-is-equally-old), but no node now acks on a copy unasked.
 
 **Tests.** `a_copy_of_a_log_of_0_6_acks_nothing_so_a_recovery_from_the_original_loses_nothing` and `members_that_0_6_parked_resume_once_their_logs_are_adopted`, in `crates/cli/tests/cluster/upgrade/homes.rs`.
+
+**What the tester of its fix in 0.8 tried.** Members that 0.6 parked waited for `--adopt-copy`, resumed after it, and parked and recovered again; upgrades one node at a time from 0.6 and 0.7, a whole cell parked by 0.7, one that went from 0.6 through 0.7, and recoveries from both releases' logs needed no command. With one seat of three dead, restarting a single node of 0.6 already needs the adoption.

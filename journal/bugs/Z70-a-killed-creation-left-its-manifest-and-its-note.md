@@ -14,3 +14,5 @@ Found by: a second reading of the rules for new names, with a script on real pro
 **Cost.** A script that repeats a failed `--new` with no id gets exit 2 if the first try had won its names.
 
 **Tests.** `a_command_that_was_cut_off_is_finished_only_with_the_id_that_it_printed`, `a_command_that_has_left_a_manifest_shares_its_name_with_no_other`, and the planted bug `DrawnIdsAreShared` in the model.
+
+**What the tester of its fix in 0.8 tried.** Tried only with explicit ids: after a failed or killed command its own id finished it at level 8, and after a failed one another id was refused. A drawn id was only read.

@@ -24,3 +24,5 @@ So the room for deletions was still finite in release 0.7: after 118 deletions o
 [its rule](../room.md) a checkpoint always fits a disk that the volume has filled itself, though that room is not held against others. The test is `a_small_volume_that_is_full_overwrites_and_deletes_without_end`.
 
 **Tests.** `launches_that_each_delete_a_key_take_no_more_room_than_one_would`, and one with crashes beside it.
+
+**What the tester of its fix in 0.8 tried.** Not ended. Where no checkpoint fits, 50 to 100 small SQL deletions still use up the room for good (Z623), and the last deletion can fail at every launch (Z624). Deleting many rows at once works.

@@ -7,8 +7,9 @@ Every tester was a model that had written none of what it tested, and showed eac
 | First | 3 | Release 0.7 | 14: Z500, Z520 to Z525, Z540 to Z546 | none |
 | Second | 7 | The first fixes | 45: Z560 to Z565, Z570 to Z577, Z580 to Z587, Z590 to Z595, Z600 to Z605, Z610 to Z614, Z620 to Z625 | about 23 |
 | Third | 3 | The fixes of those | 6: Z630 to Z632, Z640, Z650, Z651 | 4 |
+| Fourth | 1 | The fixes of Z631 and Z650 | 2: Z660, Z661 | 2 |
 
-The rest of the later finds were old bugs by another route. The third set had about 15 minutes each, on a crowded machine, so its lower count proves little.
+The rest of the later finds were old bugs by another route. The last two sets had 5 to 15 minutes each, on a crowded machine, so their lower counts prove little.
 Two fixes were undone, since they brought worse than they mended: those of Z380 and Z427.
 
 ## The second reading of changed tests

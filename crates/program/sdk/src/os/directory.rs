@@ -360,7 +360,7 @@ impl Directory {
         write: impl FnMut() -> io::Result<T>,
     ) -> io::Result<T> {
         let spending =
-            if name.kind == FileKind::Log { Spending::OnALog } else { Spending::OnACheckpoint };
+            if name.kind == FileKind::Log { Spending::Log } else { Spending::Checkpoint };
         self.room.reserve.spend_on(&self.dir, spending(bytes), write)
     }
 

@@ -73,10 +73,10 @@ pub(super) struct ReserveFile {
 /// What a write is for, and about how much it takes.
 #[derive(Clone, Copy)]
 pub(super) enum Spending {
-    OnALog(usize),
-    OnACheckpoint(usize),
+    Log(usize),
+    Checkpoint(usize),
     /// A segment may fail and be made again, so it leaves something for the logs.
-    OnARewrite(usize),
+    Rewrite(usize),
 }
 
 impl ReserveFile {
@@ -153,8 +153,8 @@ impl ReserveFile {
         }
         let _changing = lock(&self.changing);
         let (needed, floor) = match spending {
-            Spending::OnALog(bytes) | Spending::OnACheckpoint(bytes) => (bytes as u64, 0),
-            Spending::OnARewrite(bytes) => (bytes as u64, KEPT_FOR_LOGS),
+            Spending::Log(bytes) | Spending::Checkpoint(bytes) => (bytes as u64, 0),
+            Spending::Rewrite(bytes) => (bytes as u64, KEPT_FOR_LOGS),
         };
         let before = held_in(dir);
         let (mut held, mut share) = (before, (needed + 2 * BLOCK).next_multiple_of(BLOCK));
@@ -173,7 +173,7 @@ impl ReserveFile {
         if held < before {
             _ = open(dir).and_then(|file| grow(&file, held, before));
             self.is_short.store(true, Relaxed);
-            self.has_paid_a_log.fetch_or(matches!(spending, Spending::OnALog(_)), Relaxed);
+            self.has_paid_a_log.fetch_or(matches!(spending, Spending::Log(_)), Relaxed);
         }
         written
     }

@@ -39,14 +39,13 @@ impl SegmentFiles {
         if offset == 0 {
             let file = self
                 .reserve
-                .spend_on(dir, Spending::OnARewrite(0), || dir.create(&name.to_string()))?;
+                .spend_on(dir, Spending::Rewrite(0), || dir.create(&name.to_string()))?;
             self.growing().push((name, file.into()));
         }
         let file = self.growing().iter().find(|it| it.0 == name).map(|it| it.1.clone());
         let file = file.ok_or(ErrorKind::NotFound)?;
-        self.reserve.spend_on(dir, Spending::OnARewrite(bytes.len()), || {
-            file.write_all_at(bytes, offset)
-        })?;
+        self.reserve
+            .spend_on(dir, Spending::Rewrite(bytes.len()), || file.write_all_at(bytes, offset))?;
         file.sync_data()?;
         let Ends::File(hash) = ends else { return Ok(DiskReply::Done) };
         self.growing().retain(|it| it.0 != name);
@@ -59,12 +58,12 @@ impl SegmentFiles {
         let file = match dir.open_to_rewrite(&name) {
             Err(error) if !lacks_a_descriptor(&error) => {
                 dir.remove_if_present(&name)?;
-                self.reserve.spend_on(dir, Spending::OnARewrite(0), || dir.create(&name))
+                self.reserve.spend_on(dir, Spending::Rewrite(0), || dir.create(&name))
             }
             opened => opened,
         }?;
         self.reserve
-            .spend_on(dir, Spending::OnARewrite(bytes.len()), || file.write_all_at(bytes, 0))?;
+            .spend_on(dir, Spending::Rewrite(bytes.len()), || file.write_all_at(bytes, 0))?;
         file.sync_data()?;
         self.open.close(segment.file);
         let reply = self.finish(dir, &file, segment)?;
@@ -94,7 +93,7 @@ impl SegmentFiles {
             match faults.iter().find(|it| it.0 == file) {
                 Some((_, SegmentFault::Damaged)) => {}
                 Some(_) => {
-                    self.reserve.spend_on(dir, Spending::OnALog(0), || lost::note(dir, file))?
+                    self.reserve.spend_on(dir, Spending::Log(0), || lost::note(dir, file))?
                 }
                 None if how.0 == SegmentDepth::Length => {}
                 None => lost::forget(dir, file),
