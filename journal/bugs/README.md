@@ -67,6 +67,8 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z632](Z632-a-close-gives-up-on-a-slow-disk.md) | A close gives up on a slow disk, and the samples then exit with 0. |
 | [Z640](Z640-a-slow-rewrite-counts-as-stalled.md) | After a recovery, an owner on slow links exits though its stores are taking its rewrite. |
 | [Z651](Z651-a-quota-that-is-freed-still-refuses-a-write.md) | Under a quota, a write is refused long after room has come back. |
+| [Z660](Z660-an-owner-outlives-a-disk-that-fails-reads-too.md) | An owner with one copy keeps running while its disk fails reads too. |
+| [Z661](Z661-the-first-deletion-is-still-refused.md) | With a few blocks free, a small volume's first deletion is still refused. |
 
 ## The work on 0.8
 
@@ -171,9 +173,9 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z610](Z610-a-keeper-on-a-wildcard-address-went-unheard.md) | A keeper on a wildcard address went unheard. | fixed |
 | [Z611](Z611-a-plan-passed-over-a-recovered-cells-revocation.md) | A plan passed over a recovered cell's revocation. | fixed |
 | [Z614](Z614-a-hook-for-errors-hid-a-commit-in-doubt.md) | SQLAlchemy's hook for errors hid a commit that was in doubt. | fixed |
-| [Z620](Z620-the-rule-for-room-and-the-reserve-disagreed.md) | A checkpoint could not use the reserve that the rule had counted. | fixed |
+| [Z620](Z620-the-rule-for-room-and-the-reserve-disagreed.md) | A checkpoint could not use the reserve that the rule had counted. | fixed, with Z624 |
 | [Z621](Z621-volumes-under-one-quota-ended-each-other.md) | Small volumes under one quota ended each other. | fixed |
-| [Z622](Z622-a-write-was-refused-after-room-had-come-back.md) | A write was refused long after room had come back. | fixed |
+| [Z622](Z622-a-write-was-refused-after-room-had-come-back.md) | A write was refused long after room had come back. | fixed, but for [a quota](Z651-a-quota-that-is-freed-still-refuses-a-write.md) |
 | [Z625](Z625-refused-writes-starved-the-spill.md) | Refused writes starved the spill that would have made their room. | fixed |
 | [Z631](Z631-a-failed-write-did-not-read-the-disk-for-damage.md) | After a failed write, nothing read the disk for damage. | fixed |
 | [Z650](Z650-the-last-way-out-refused-every-deletion.md) | The room that is kept for a last deletion refused every deletion. | fixed in part; see [Z661](Z661-the-first-deletion-is-still-refused.md) |
