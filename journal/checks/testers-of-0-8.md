@@ -28,5 +28,6 @@ Each tester of a fix also read the existing tests that it had changed. All were 
 ## Two tests that were wrong
 
 - Seed 1698 of the simulator's spills said that a boot with a refused disk had fenced an owner. That boot's last look at the disk was at 318.1 ms, the damage came at 319.3,
-  and its fence landed at 324.7. No boot can prevent that, and the judge already excused it for segments. It now does for logs and checkpoints too, only if the disk was sound at every operation before the fence.
-- `one_liar_cannot_lock_an_account_for_ever` took a stamp's counter to be the next one, but a pause now skips one. It waits for the counter that it has seen.
+  and its fence landed at 324.7. No boot can prevent that, and the judge already excused it for segments. It now does for logs and checkpoints too, only if the disk was sound at every operation before the fence,
+  and the boot then read a damaged file and ended with `corrupt`. A second reader asked for those last two conditions. It also asked why that boot's last look only listed the files before it refused, which nobody has followed up.
+- `one_liar_cannot_lock_an_account_for_ever` took a stamp's counter to be the next one, but a pause now skips one. It waits for the counter that it has seen, which the second reader found as strict.

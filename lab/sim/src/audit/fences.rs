@@ -10,7 +10,7 @@ use std::time::Duration;
 use tallyguard_protocol::frame::Request;
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::record::Command;
-use tallyguard_sdk::{DiskOp, FileName};
+use tallyguard_sdk::{Code, DiskOp, FileName};
 
 #[derive(Default)]
 pub struct FenceWatch {
@@ -24,8 +24,10 @@ pub struct FenceWatch {
     ignored: Vec<FileName>,
     /// Whether its host kept the true files from it, in each of its last two looks since the fence. A refusal takes two.
     misled: [bool; 2],
-    /// Whether a log or a checkpoint on its disk was damaged during any of its operations before the fence, and after it.
-    met_damage: [bool; 2],
+    /// A log or a checkpoint on its disk was damaged during one of its operations before the fence.
+    could_see_damage: bool,
+    /// It has read a damaged one since the fence.
+    has_read_damage: bool,
 }
 
 impl World {
@@ -33,7 +35,10 @@ impl World {
     pub fn note_check(&mut self, id: ProgramId, op: &DiskOp) {
         let is_damaged = self.has_a_damaged_chain(id);
         let (disk, watch) = (self.disk(id), self.audit.fences.entry(id).or_default());
-        watch.met_damage[usize::from(watch.fenced_at.is_some())] |= is_damaged;
+        watch.could_see_damage |= is_damaged && watch.fenced_at.is_none();
+        if let (DiskOp::Read { file, .. }, Some(_)) = (op, watch.fenced_at) {
+            watch.has_read_damage |= !file.is_segment() && disk.flaw(*file).flatten().is_some();
+        }
         watch.later_looks += u32::from(matches!(op, DiskOp::List { .. }));
         if let (DiskOp::CheckSegments { segments, .. }, None) = (op, watch.fenced_at) {
             watch.later_looks = 0;
@@ -87,10 +92,11 @@ impl World {
                 watch.flawed.as_ref().is_some_and(|flawed| !flawed.contains(file))
                     && refusal.contains(&file.to_string())
             };
+            let is_corrupt = program.ended.as_ref().is_some_and(|it| it.code() == Code::Corrupt);
             program.volume == volume
                 && watch.fenced_at.is_some_and(|at| (from..=until).contains(&at))
                 && (watch.misled.contains(&true)
-                    || watch.met_damage == [false, true]
+                    || is_corrupt && watch.has_read_damage && !watch.could_see_damage
                     || self.volumes[volume].damaged_segments.keys().any(came_later))
         })
     }
