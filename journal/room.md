@@ -59,3 +59,16 @@ A volume with no segments can fill a little under half of its disk, where releas
 | 24 MiB of tmpfs, ext4 or XFS | 10 | 9 |
 | 340 MiB of those, or of a quota | 283 | 270 |
 | 100 MiB of signed space | 81 | 77 |
+
+## Speed
+
+The rule made writes slower, and that is open. These are medians of three runs each, in turn, on the rule's first commit. The host withheld more CPU in the runs with the rule.
+
+| | Before | With the rule |
+|---|---|---|
+| Keyhold, the fleet's CPU for a write | 36.4 µs | 37.7 µs |
+| Keyhold, p99 | 6 ms | 14 ms, and 69 at worst |
+| Updates a second, in a scale model of 10 GB | 408,000 | 357,000 |
+| One volume at 500,000 writes a second, p50 | 3 ms | 36 ms |
+
+The likely fix, which has not been built, is to skip the sums while a disk is roomy.

@@ -69,6 +69,7 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z651](Z651-a-quota-that-is-freed-still-refuses-a-write.md) | Under a quota, a write is refused long after room has come back. |
 | [Z660](Z660-an-owner-outlives-a-disk-that-fails-reads-too.md) | An owner with one copy keeps running while its disk fails reads too. |
 | [Z661](Z661-the-first-deletion-is-still-refused.md) | With a few blocks free, a small volume's first deletion is still refused. |
+| [Z670](Z670-a-volume-overfills-a-btrfs-quota.md) | A small volume sometimes overfills a Btrfs quota, and then refuses deletions. |
 
 ## The work on 0.8
 
