@@ -159,7 +159,6 @@ fn a_sample_answers_before_it_waits_for_its_close() {
     // So the healing never ends, and nor does the close.
     small.fail(&at);
     assert_eq!(kv.call(json!({"op": "put", "key": "fails", "value": ""}))["error"], "io");
-    kill(kv);
 }
 
 #[test]
