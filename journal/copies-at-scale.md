@@ -197,3 +197,10 @@ These runs stopped waiting for mending three seconds after the zone's return, an
 
 What is left is the number of reads. Both standbys try for each volume, each try has four stores read the head, and a store also polls while no owner beats.
 One run of `host-loss.toml` at a scale of 0.01, on a crowded machine, had a takeover of 6 s that nine more did not repeat. We do not know why.
+
+## With the zones on different machines
+
+The question for separate machines: when a volume's three copies are on three machines, how long do writes wait while a zone is lost and 1% of the disks are slow, and how long do that zone's 13,333 takeovers take?
+One machine cannot say. Its disk does 30,000 of the million syncs a second, and its cores cannot hold the cell beside 120,000 launches. Earlier runs kept a volume's copies on one machine, so no zone could answer for a starved one.
+
+A few machines come first, to try the method and to measure what a group of six hosts costs once its links cross the network. That gives the smallest set for the full size.

@@ -106,3 +106,38 @@ The baseline of two syncs and two round trips was 12.6 ms on these machines. The
 - **The stores add little to a usual write.** They are 1.8 of its 13 ms, and the three round trips are 10.
 - **The tail is again the hosts'.** The cell's stages stay under 15 ms in every column. All three of a volume's copies shared one machine here, so no other zone could answer for a starved one, as it would on real hosts.
 - **A store needs a sixth of a core** on such machines, for 200 writes a second of its own host's programs and the copies of others.
+
+## Release 0.7 with three copies, before the work on lost zones
+
+This table was put together from earlier runs, before choosing what to speed up. The main job is Keyhold with three copies, through the loss of a zone.
+
+| Mark | Whose runs | How |
+|---|---|---|
+| A | The developers of 0.7, [at full size](copies-at-scale.md#the-full-load-again) | 209 machines and real stores, once for each workload |
+| B | The same, [at half size](#with-three-copies) | 84 fleet machines and real stores, once |
+| C | The same, [with more reads in each entry](copies-at-scale.md#more-reads-in-each-entry), as released | 44 machines, modelled disks and half of the writes, three runs |
+| D | The review of 0.7's speed | One crowded machine, at 1 to 3% of the load |
+
+| Phase | The limit | Half | 90% | Last | Why the last was last |
+|---|---|---|---|---|---|
+| 120,000 launches, s (A) | 4.0 | Not kept | Not kept | 8 to 12 | All waited for the cell's pace of 15,000 a second. |
+| A calm write's median, by machine, ms (B) | 12.6 | 16 | 65 | 643 | Its host withheld 4.7 of its 7 cores. |
+| Its slowest 1%, ms (B) | 22 to 45 (A) | 43 | 422 | 1,679 | The same |
+| A zone's 13,333 takeovers, s (A) | 0.8 | Not kept | 8.9 at 99% | 9.45 | They waited for the cell's log, with 654,000 reads and 68,000 claims. |
+| The same (C) | 0.8 | Not kept | Not kept | 3.3, 6.4, 3.0 | The same |
+| Three copies again, s (A) | Not counted | Not kept | Not kept | 35 | Spares are called only after 30 s. |
+| All boot again on restarted stores, s (modelled disks) | 1.3 | Not kept | Not kept | 7, 8 | Not traced |
+
+| A single write, ms | The limit | Typical | Slowest 1% | Longest | Why |
+|---|---|---|---|---|---|
+| 1% of the disks are slow (A) | 12 to 24 | 14 | 116 | 1,838 | Starved machines, each with all three copies |
+| A zone is lost (A) | 12 to 24 | 16 | 148 | 4,007 | Not traced |
+| Both (A) | 12 to 24 | 15 | 3,572 | 8,398 | A write needs both remaining homes, and one was slow under a hot volume. |
+| Both, with 5% of modelled disks slow (D) | About 3 | Not kept | 1,200 to 1,300 at 99.9% | 1,416, 1,722 | The same |
+
+**The limits.** A write's is two syncs and two round trips on the idle machines. A boot's is the cell's 30,000 handshakes a second. A takeover's is the quickest seen [from one silent host](copies-at-scale.md#power-cuts-on-real-machines), nearly all of which is the silence that a standby must wait out.
+
+**What the machines did** (B, the median machine of 7 cores): stores computed on 29% of the cores and programs on 13%, and the host withheld 20%. The disk did 15,000 writes a second.
+A store's 756 CPU-µs for a write (D) were 194 of waking and packets, 287 of syncs, 45 of opening files and 230 of the rest. A bare loop of the same packets and syncs takes 252 to 268.
+
+**What is missing.** No run had the zones on different machines, or the released build on real disks at full size. None kept when half and 90% of the machines had finished the boots and takeovers, or the machines' shares of sending and idling with copies. Heartbeats were not counted.
