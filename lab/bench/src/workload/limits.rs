@@ -190,6 +190,11 @@ fn hosts_or_zone(
 
 fn slow_disk(place: Place, fault: SlowDisk, workload: &Workload) -> Checked {
     hosts_or_zone(place, FaultKind::HostSlowDisk(fault), (fault.hosts, fault.zone), workload)?;
+    if let Some(per_group) = fault.per_group {
+        let has_groups = workload.has_copies() && fault.hosts.is_some();
+        place.require("per_group", has_groups, "needs `hosts` and `copies = 3`")?;
+        place.within("per_group", per_group, 1..=2)?;
+    }
     let is_in_order = !fault.delay_ms.range().is_empty();
     place.require("delay_ms", is_in_order, "must give the shorter delay first")
 }

@@ -10,6 +10,7 @@ use std::time::Duration;
 pub struct SlowDisk {
     pub hosts: Option<usize>,
     pub zone: Option<usize>,
+    pub per_group: Option<usize>,
     pub for_s: Seconds,
     pub delay_ms: Delay,
     #[serde(default)]
