@@ -14,6 +14,7 @@ mod fitness;
 mod interface;
 mod manifests;
 mod memory_shelf;
+mod pass;
 mod peers;
 mod replica;
 mod shelf;

@@ -33,6 +33,8 @@ struct PeerStore {
     /// Some dial has ended, well or badly.
     is_tried: bool,
     failed_at: Option<Duration>,
+    /// Some volume has named it since the unwanted were last dropped.
+    is_wanted: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -58,7 +60,7 @@ impl PeerStore {
 
 impl PeerStores {
     pub fn add(&mut self, machine: PublicKey, now: Duration) {
-        self.stores.entry(machine).or_insert_with(|| {
+        let peer = self.stores.entry(machine).or_insert_with(|| {
             self.wake_at = now;
             PeerStore {
                 link: PeerLinkStage::Down,
@@ -67,16 +69,16 @@ impl PeerStores {
                 heard_at: now,
                 is_tried: false,
                 failed_at: None,
+                is_wanted: true,
             }
         });
+        peer.is_wanted = true;
     }
 
-    pub fn retain(
-        &mut self,
-        is_wanted: impl Fn(&PublicKey) -> bool,
-        out: &mut VecDeque<StoreOutput>,
-    ) {
-        for (machine, peer) in self.stores.extract_if(.., |machine, _| !is_wanted(machine)) {
+    /// Keeps only those that have been added since the last call.
+    pub fn drop_the_unwanted(&mut self, out: &mut VecDeque<StoreOutput>) {
+        let is_unwanted = |_: &_, peer: &mut PeerStore| !std::mem::take(&mut peer.is_wanted);
+        for (machine, peer) in self.stores.extract_if(.., is_unwanted) {
             if peer.link != PeerLinkStage::Down {
                 out.push_back(StoreOutput::HangUp(machine));
             }
@@ -85,6 +87,10 @@ impl PeerStores {
 
     pub fn machines(&self) -> impl Iterator<Item = PublicKey> {
         self.stores.keys().copied()
+    }
+
+    pub fn has(&self, machine: PublicKey) -> bool {
+        self.stores.contains_key(&machine)
     }
 
     pub fn is_up(&self, machine: PublicKey) -> bool {

@@ -234,7 +234,8 @@ impl StoreShell {
             self.may_accept = true;
             self.agent.reader.watch_revocations(self.now);
             self.links.overdue(self.now).into_iter().for_each(|token| self.drop_link(token));
-            self.metrics.publish(self.core.census(), self.core.totals(), self.links.len());
+            let census = self.core.paced_census(self.now);
+            self.metrics.publish(census, self.core.totals(), self.links.len());
         }
         self.flush();
         self.agent.send(self.poll.registry(), self.now);

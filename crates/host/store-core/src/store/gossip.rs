@@ -1,33 +1,55 @@
 //! Stores tell each other the signed manifests, so an empty one learns its volumes, and a spare learns that it
 //! is needed, whether or not the program runs.
 
+use super::passes::{Errand, IN_MEMORY};
 use crate::manifests::manifests_in;
+use crate::pass::{PASS_STEP, VolumePass};
 use crate::replica::Replica;
-use crate::{LinkNumber, StoreCensus, StoreCore};
+use crate::{LinkNumber, StoreCore};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
-use tallyguard_copies::{FromStore, LinkRefusal, MAX_VOLUMES_LISTED, Shortfall, ToStore};
+use tallyguard_copies::{FromStore, LinkRefusal, ToStore};
 use tallyguard_layout::GroupId;
 use tallyguard_protocol::ids::{PublicKey, VolumeId};
 use tallyguard_protocol::planted::Size;
 
-/// The most introductions for one answer. The next offer follows them, so a link's backlog stays small.
-const MAX_INTRODUCTIONS: usize = 512;
+/// The most introductions for one answer, which is more than this store offers at once.
+const MAX_INTRODUCTIONS: usize = 2 * PASS_STEP.usual;
 /// The most volumes that are on trial on one peer's word. It offers the rest again.
 const MAX_TRIALS: Size = Size { usual: 1024, shrunk: 2 };
 
 #[derive(Debug, Default)]
-pub(super) struct GossipTimes {
+pub(super) struct Gossip {
     offers_at: Duration,
     spares_at: Duration,
-    /// The spares that have been called, until the next offers or until their link ends.
-    called: BTreeMap<PublicKey, BTreeSet<VolumeId>>,
+    peers: BTreeMap<PublicKey, PeerGossip>,
+    /// The volumes that each peer has put on trial. Some of those trials may have ended.
+    trials: BTreeMap<PublicKey, BTreeSet<VolumeId>>,
 }
 
-impl GossipTimes {
+/// What one link has yet to be told.
+#[derive(Debug)]
+struct PeerGossip {
+    offers: VolumePass,
+    calls: VolumePass,
+    /// The volumes for which it has been called as a spare, until the next offers.
+    called: BTreeSet<VolumeId>,
+    /// Each step ends with an offer, and the next waits for its answer. So a slow link or peer sets the pace.
+    owes_an_answer: bool,
+}
+
+impl PeerGossip {
+    fn wake_at(&self) -> Option<Duration> {
+        let times = [self.offers.wake_at(), self.calls.wake_at()];
+        times.into_iter().flatten().min().filter(|_| !self.owes_an_answer)
+    }
+}
+
+impl Gossip {
     pub fn wake_at(&self) -> Duration {
-        self.offers_at.min(self.spares_at)
+        let steps = self.peers.values().filter_map(PeerGossip::wake_at);
+        steps.fold(self.offers_at.min(self.spares_at), Duration::min)
     }
 }
 
@@ -36,31 +58,71 @@ impl StoreCore {
         let (now, periods) = (self.around.now, self.around.settings.periods);
         if self.gossip.offers_at <= now {
             self.gossip.offers_at = now + periods.look;
-            let wanted =
-                BTreeSet::from_iter(self.volumes.values().flat_map(|it| it.manifests.machines()));
-            self.around.peers.retain(|it| wanted.contains(it), &mut self.around.outputs);
-            self.gossip.called.clear();
-            for machine in wanted {
-                if self.around.peers.is_up(machine) {
-                    self.offer_to(machine);
-                }
+            self.errands.want(Errand::KeepPeers);
+            self.gossip.peers.retain(|it, _| self.around.peers.has(*it));
+            for peer in self.gossip.peers.values_mut() {
+                peer.offers.want();
+                peer.called.clear();
             }
         }
         if self.gossip.spares_at <= now {
             self.gossip.spares_at = now + periods.stand_in / 8;
-            self.call_spares();
+            if self.around.peers.machines().any(|it| self.is_silent(it)) {
+                self.call_spares();
+            }
+        }
+        let due = self.gossip.peers.iter().filter(|it| it.1.wake_at().is_some_and(|at| at <= now));
+        for machine in Vec::from_iter(due.map(|it| *it.0)) {
+            self.gossip_with(machine);
         }
     }
 
+    /// For a link that has just come up. Its passes go on from where its last link ended.
     pub(super) fn offer_to(&mut self, machine: PublicKey) {
-        self.gossip.called.remove(&machine);
-        // Two stores could otherwise keep an invented volume on trial for ever.
-        let shared =
-            self.volumes.iter().filter(|it| it.1.manifests.lists(machine) && !it.1.is_on_trial());
-        let shared = Vec::from_iter(shared.map(|(id, it)| (*id, it.manifests.latest().group_id())));
-        for volumes in shared.chunks(MAX_VOLUMES_LISTED) {
-            self.around.tell_peer(machine, ToStore::Offer(volumes.to_vec()));
+        let peer = self.gossip.peers.entry(machine).or_insert_with(|| PeerGossip {
+            offers: VolumePass::new(IN_MEMORY),
+            calls: VolumePass::new(IN_MEMORY),
+            called: BTreeSet::new(),
+            owes_an_answer: false,
+        });
+        peer.offers.want();
+        peer.called.clear();
+        peer.owes_an_answer = false;
+    }
+
+    /// Has every volume call the spares that it needs, beginning with the next tick.
+    fn call_spares(&mut self) {
+        self.gossip.peers.values_mut().for_each(|peer| peer.calls.want());
+    }
+
+    /// Takes the steps that are due. A link that is down owes its answer until it comes up.
+    fn gossip_with(&mut self, machine: PublicKey) {
+        let Some(mut peer) = self.gossip.peers.remove(&machine) else { return };
+        peer.owes_an_answer = !self.around.peers.is_up(machine);
+        if !peer.owes_an_answer {
+            // Two stores could otherwise keep an invented volume on trial for ever.
+            let (volumes, now) = (&self.volumes, self.around.now);
+            let step = |pass: &mut VolumePass| {
+                let ids = pass.step(volumes, now).into_iter().flat_map(|it| it.volumes);
+                ids.map(|id| (id, &volumes[&id])).filter(|it| !it.1.is_on_trial())
+            };
+            let is_needed = |volume: &Replica| {
+                volume.is_holder() && self.needed_spares(volume).any(|spare| spare == machine)
+            };
+            let calls =
+                step(&mut peer.calls).filter(|it| is_needed(it.1) && peer.called.insert(it.0));
+            let mut messages = Vec::from_iter(calls.map(|(_, volume)| ToStore::Introduce {
+                warrant: volume.manifests.label(),
+                is_needed: true,
+            }));
+            let shared = step(&mut peer.offers).filter(|it| it.1.manifests.lists(machine));
+            let offer =
+                Vec::from_iter(shared.map(|(id, it)| (id, it.manifests.latest().group_id())));
+            peer.owes_an_answer = !(messages.is_empty() && offer.is_empty());
+            messages.extend(peer.owes_an_answer.then_some(ToStore::Offer(offer)));
+            messages.into_iter().for_each(|message| self.around.tell_peer(machine, message));
         }
+        self.gossip.peers.insert(machine, peer);
     }
 
     pub(super) fn answer_offer(
@@ -89,16 +151,23 @@ impl StoreCore {
     }
 
     pub(super) fn introduce(&mut self, machine: PublicKey, volumes: Vec<VolumeId>) {
-        let shared = volumes.iter().filter_map(|id| Some((*id, self.volumes.get(id)?)));
-        let mut shared = shared.filter(|it| it.1.manifests.lists(machine));
-        for (_, volume) in shared.by_ref().take(MAX_INTRODUCTIONS) {
+        let known = volumes.iter().filter_map(|id| self.volumes.get(id));
+        for volume in known.filter(|it| it.manifests.lists(machine)).take(MAX_INTRODUCTIONS) {
             let warrant = volume.manifests.label();
             self.around.tell_peer(machine, ToStore::Introduce { warrant, is_needed: false });
         }
-        let rest = Vec::from_iter(shared.map(|(id, it)| (id, it.manifests.latest().group_id())));
-        if !rest.is_empty() {
-            self.around.tell_peer(machine, ToStore::Offer(rest));
+        self.gossip.peers.entry(machine).and_modify(|peer| peer.owes_an_answer = false);
+    }
+
+    /// Notes one more trial on a peer's word, unless it has too many.
+    fn may_sponsor(&mut self, sponsor: PublicKey, volume: VolumeId) -> bool {
+        let trials = self.gossip.trials.entry(sponsor).or_default();
+        if trials.len() >= MAX_TRIALS.get() {
+            trials.retain(|id| self.volumes.get(id).is_some_and(|it| it.is_on_trial_for(sponsor)));
         }
+        let has_room = trials.len() < MAX_TRIALS.get();
+        trials.extend(has_room.then_some(volume));
+        has_room
     }
 
     /// A manifest is signed, so unless its key may be retired, it matters little who passes it on. But only a
@@ -115,8 +184,7 @@ impl StoreCore {
             let needs_a_trial = self.needs_a_trial(&manifest);
             // A spare fetches nothing until it is needed, so its trial could not end.
             let would_fetch = is_needed || manifest.homes().contains(&self.around.settings.machine);
-            let trials = || self.volumes.values().filter(|it| it.is_on_trial_for(from)).count();
-            if needs_a_trial && !(would_fetch && trials() < MAX_TRIALS.get()) {
+            if needs_a_trial && !(would_fetch && self.may_sponsor(from, manifest.id())) {
                 continue;
             }
             let mut outcome = self.admit(&manifest);
@@ -147,56 +215,5 @@ impl StoreCore {
             .into_iter()
             .zip(lost)
             .filter_map(move |(spare, lost)| spare.filter(|_| lost || is_zone_lost))
-    }
-
-    fn call_spares(&mut self) {
-        if !self.around.peers.machines().any(|it| self.is_silent(it)) {
-            return;
-        }
-        let holders = self.volumes.iter().filter(|it| it.1.is_holder() && !it.1.is_on_trial());
-        let calls =
-            holders.flat_map(|(id, volume)| self.needed_spares(volume).map(|spare| (spare, *id)));
-        let calls = Vec::from_iter(calls.filter(|it| self.around.peers.is_up(it.0)));
-        let calls = calls
-            .into_iter()
-            .filter(|(spare, id)| self.gossip.called.entry(*spare).or_default().insert(*id));
-        for (spare, id) in calls.take(MAX_INTRODUCTIONS) {
-            let warrant = self.volumes[&id].manifests.label();
-            self.around.tell_peer(spare, ToStore::Introduce { warrant, is_needed: true });
-        }
-    }
-
-    /// Counts its volumes by their state.
-    pub fn census(&self) -> StoreCensus {
-        let (peers, machine) = (&self.around.peers, self.around.settings.machine);
-        let peers_up = peers.machines().filter(|it| peers.is_up(*it)).count() as u64;
-        let mut census = StoreCensus {
-            fault: self.around.fitness.fault(false, self.around.now),
-            reserved: self.around.reserved,
-            capacity: self.around.settings.capacity,
-            peers_up,
-            peers_down: peers.machines().count() as u64 - peers_up,
-            ..StoreCensus::default()
-        };
-        for volume in self.volumes.values() {
-            let status = volume.status(&self.around);
-            *match status.lacks {
-                None => &mut census.whole,
-                Some(Shortfall::Mending) => &mut census.mending,
-                Some(Shortfall::Frozen) => &mut census.frozen,
-                Some(Shortfall::Spare) => &mut census.spare,
-                Some(_) if volume.lacks_its_head(self.around.now).is_none() => &mut census.unfit,
-                Some(_) => &mut census.lacking,
-            } += 1;
-            let is_live = |it: &PublicKey| {
-                (*it == machine || peers.is_up(*it)) && !self.around.is_revoked(*it)
-            };
-            let zones = &volume.manifests.latest().group().zones;
-            let is_short =
-                status.lacks.is_some() || !zones.iter().all(|it| it.machines.iter().any(is_live));
-            census.short_of_copies += u64::from(volume.is_holder() && is_short);
-            census.bytes += status.bytes;
-        }
-        census
     }
 }

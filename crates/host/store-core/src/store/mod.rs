@@ -1,6 +1,8 @@
 //! The whole store: it admits volumes, and hands each input to the one that it concerns.
 
+mod census;
 mod gossip;
+mod passes;
 
 use crate::interface::JobPurpose;
 use crate::manifests::manifests_in;
@@ -10,6 +12,7 @@ use crate::{
     CoreSettings, JobTicket, LinkNumber, ShelfOp, ShelfReply, StoreInput, StoreOutput, StoreTotals,
 };
 use bytes::Bytes;
+use passes::Errand;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Bound;
@@ -35,7 +38,9 @@ pub struct StoreCore {
     wakes: BTreeSet<(Duration, VolumeId)>,
     /// When to read the labels, if that has failed.
     labels_at: Option<Duration>,
-    gossip: gossip::GossipTimes,
+    gossip: gossip::Gossip,
+    errands: passes::Errands,
+    census: census::PacedCensus,
     /// Recently erased, so that a launch which redials costs no directory and no reading.
     destroyed: BTreeSet<VolumeId>,
 }
@@ -44,8 +49,17 @@ impl StoreCore {
     /// Starts on whatever the shelf holds. `now` is from any clock that never goes back.
     pub fn new(settings: CoreSettings, now: Duration) -> Self {
         let around = Surroundings::new(settings, now);
-        let (volumes, wakes, gossip, destroyed) = Default::default();
-        let mut core = Self { around, volumes, wakes, labels_at: Some(now), gossip, destroyed };
+        let (volumes, wakes, gossip, errands, census, destroyed) = Default::default();
+        let mut core = Self {
+            around,
+            volumes,
+            wakes,
+            labels_at: Some(now),
+            gossip,
+            errands,
+            census,
+            destroyed,
+        };
         core.handle(now, StoreInput::Tick);
         core
     }
@@ -70,7 +84,9 @@ impl StoreCore {
     /// When it next needs a [`StoreInput::Tick`]. An early one is harmless.
     pub fn wake_at(&self) -> Option<Duration> {
         let times = [self.wakes.first().map(|it| it.0), self.labels_at];
-        times.into_iter().flatten().chain([self.around.peers.wake_at, self.gossip.wake_at()]).min()
+        let passes = [self.errands.wake_at(), self.census.pass.wake_at()];
+        let own = [self.around.peers.wake_at, self.gossip.wake_at()];
+        times.into_iter().chain(passes).flatten().chain(own).min()
     }
 
     /// Whether it believes that it has all that `head` needs.
@@ -122,9 +138,7 @@ impl StoreCore {
             },
             StoreInput::Revoked(machines) => {
                 self.around.revoked = machines;
-                for id in Vec::from_iter(self.volumes.keys().copied()) {
-                    self.with(id, Replica::refuse_revoked_launches);
-                }
+                self.errands.want(Errand::Revocations);
             }
             StoreInput::Tick => self.tick(),
         }
@@ -134,6 +148,10 @@ impl StoreCore {
     /// Changes a volume, if the store knows it, and lets it act.
     fn with(&mut self, id: VolumeId, change: impl FnOnce(&mut Replica, &mut Surroundings)) {
         let Some(volume) = self.volumes.get_mut(&id) else { return };
+        // No revoked launch is heard while the pass is on its way to this volume.
+        if self.errands.is_under_way(Errand::Revocations) {
+            volume.refuse_revoked_launches(&mut self.around);
+        }
         change(volume, &mut self.around);
         let wake_at = volume.advance(&mut self.around);
         if volume.is_gone() {
@@ -158,18 +176,12 @@ impl StoreCore {
             if let Some(volume) = turns.call().or_else(|| fitness.next_woken()) {
                 self.with(volume, |_, _| {});
             } else if std::mem::take(&mut self.around.peers.have_changed) {
-                self.with_each(Replica::peers_changed);
+                self.errands.want(Errand::PeersChanged);
             } else if std::mem::take(&mut self.around.doubts_the_disk) {
-                self.with_each(Replica::look_soon);
-            } else {
+                self.errands.want(Errand::Look);
+            } else if !self.run_an_errand() {
                 return;
             }
-        }
-    }
-
-    fn with_each(&mut self, change: fn(&mut Replica)) {
-        for id in Vec::from_iter(self.volumes.keys().copied()) {
-            self.with(id, |volume, _| change(volume));
         }
     }
 
@@ -186,6 +198,7 @@ impl StoreCore {
             self.with(id, |volume, _| volume.wake_at = Duration::MAX);
         }
         self.gossip_if_due();
+        self.go_on_counting();
     }
 
     fn take_labels(&mut self, result: io::Result<ShelfReply>) {
@@ -206,7 +219,7 @@ impl StoreCore {
             }
         }
         self.around.settings.capacity = capacity;
-        self.with_each(|_| {});
+        self.errands.want(Errand::Start);
     }
 
     fn needs_a_trial(&self, manifest: &CopiedVolume) -> bool {

@@ -5,6 +5,7 @@ mod chaos;
 mod fitness;
 mod groups;
 mod known_issues;
+mod many_volumes;
 mod mending;
 mod pen;
 mod revoked;
