@@ -54,6 +54,10 @@ impl fmt::Display for Unfitness {
 pub(crate) struct Fitness {
     disk: FitnessCheck,
     mesh: FitnessCheck,
+    /// No probe that began since then has succeeded.
+    unproved_since: Option<Duration>,
+    /// How many of the volumes' failures a probe has followed.
+    failures_probed: u64,
     /// When the store last asked for a head only to see whether it gets one.
     sounded_at: Option<Duration>,
     /// The volumes whose counts wait for a result, and those that have yet to hear of one.
@@ -99,10 +103,24 @@ pub(crate) struct FitnessUnknown;
 impl Fitness {
     /// By the last results, for a volume whose owner is or is not linked to the store.
     pub fn fault(&self, has_owner: bool, now: Duration) -> Option<Unfitness> {
-        let stall = self.disk.is_overdue(PATIENCE, now).then_some(Unfitness::DiskStalls);
         let patience = if has_owner { PATIENCE_WITH_AN_OWNER } else { PATIENCE };
         let silence = self.mesh.is_overdue(patience, now).then_some(Unfitness::MeshIsSilent);
-        self.mesh.fault.or(stall).or(self.disk.fault).or(silence)
+        self.mesh.fault.or(self.disk_fault(now)).or(silence)
+    }
+
+    pub fn disk_fault(&self, now: Duration) -> Option<Unfitness> {
+        self.disk.is_overdue(PATIENCE, now).then_some(Unfitness::DiskStalls).or(self.disk.fault)
+    }
+
+    pub fn disk_has_failed_for(&self, now: Duration) -> Duration {
+        let since = self.unproved_since.filter(|_| self.disk_fault(now).is_some());
+        since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    /// Whether to try the disk now, since it has a fault or the volumes' count of `failures` has risen.
+    pub fn doubts_the_disk(&mut self, failures: u64, now: Duration) -> bool {
+        let has_failed = std::mem::replace(&mut self.failures_probed, failures) < failures;
+        (has_failed || self.disk.fault.is_some()) && self.begins_a_probe(CheckCause::Count, now)
     }
 
     /// By results that are fresh for a count that came at `asked_at`. Until those come, it has the volume woken.
@@ -130,7 +148,12 @@ impl Fitness {
     /// Whether to try the disk now.
     pub fn begins_a_probe(&mut self, cause: CheckCause, now: Duration) -> bool {
         let is_fresh = self.disk.has_ended_within(cause.oldest_result(FRESH_PROBE), now);
-        !is_fresh && self.disk.open_since.is_none() && self.disk.open_since.replace(now).is_none()
+        let begins = !is_fresh && self.disk.open_since.is_none();
+        if begins {
+            self.disk.open_since = Some(now);
+            self.unproved_since.get_or_insert(now);
+        }
+        begins
     }
 
     /// The same for the mesh, which is tried by reading any head.
@@ -160,6 +183,7 @@ impl Fitness {
             Err(it) if it.kind() == io::ErrorKind::StorageFull => Some(Unfitness::DiskIsFull),
             _ => Some(Unfitness::DiskFails),
         };
+        self.unproved_since.take_if(|_| fault.is_none());
         self.disk = self.ended(fault, now);
     }
 

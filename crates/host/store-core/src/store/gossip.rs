@@ -1,6 +1,8 @@
 //! Stores tell each other the signed manifests, so an empty one learns its volumes, and a spare learns that it
 //! is needed, whether or not the program runs.
 
+mod spares;
+
 use super::passes::{Errand, IN_MEMORY};
 use crate::manifests::manifests_in;
 use crate::pass::{PASS_STEP, VolumePass};
@@ -67,9 +69,7 @@ impl StoreCore {
         }
         if self.gossip.spares_at <= now {
             self.gossip.spares_at = now + periods.stand_in / 8;
-            if self.around.peers.machines().any(|it| self.is_silent(it)) {
-                self.call_spares();
-            }
+            self.review_spares();
         }
         let due = self.gossip.peers.iter().filter(|it| it.1.wake_at().is_some_and(|at| at <= now));
         for machine in Vec::from_iter(due.map(|it| *it.0)) {
@@ -88,11 +88,6 @@ impl StoreCore {
         peer.offers.want();
         peer.called.clear();
         peer.owes_an_answer = false;
-    }
-
-    /// Has every volume call the spares that it needs, beginning with the next tick.
-    fn call_spares(&mut self) {
-        self.gossip.peers.values_mut().for_each(|peer| peer.calls.want());
     }
 
     /// Takes the steps that are due. A link that is down owes its answer until it comes up.
@@ -198,22 +193,5 @@ impl StoreCore {
             });
             self.around.totals.refusals_for_room += u64::from(outcome == Err(LinkRefusal::NoRoom));
         }
-    }
-
-    fn is_silent(&self, machine: PublicKey) -> bool {
-        let silence = self.around.peers.silence(machine, self.around.now);
-        silence >= self.around.settings.periods.stand_in || self.around.is_revoked(machine)
-    }
-
-    /// The spare of each silent home. If a whole zone is silent, those of the other zones.
-    fn needed_spares(&self, volume: &Replica) -> impl Iterator<Item = PublicKey> {
-        let manifest = volume.manifests.latest();
-        let (lost, spares) = (manifest.homes().map(|it| self.is_silent(it)), manifest.spares());
-        let is_zone_lost =
-            (0..lost.len()).any(|it| lost[it] && spares[it].is_none_or(|it| self.is_silent(it)));
-        spares
-            .into_iter()
-            .zip(lost)
-            .filter_map(move |(spare, lost)| spare.filter(|_| lost || is_zone_lost))
     }
 }

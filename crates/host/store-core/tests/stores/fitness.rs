@@ -184,3 +184,34 @@ fn believing_a_name_is_caught() {
     let test = a_segment_that_the_store_has_not_hashed_gets_no_receipt;
     assert!(caught(bug, test).contains("a false receipt"));
 }
+
+#[test]
+fn a_spare_stands_in_for_a_home_whose_disk_is_dead() {
+    let mut world = World::new(6, 0);
+    let owner = world.filled();
+    world.end(owner);
+    let (home, spare) = (world.homes[0], (world.homes[0] + 3) % 6);
+    world.sabotage(home).wipe();
+    world.fleet.shelf(home).set_full(true);
+    assert!(world.mends(spare, PERIODS.look + 2 * PERIODS.stand_in), "no spare has stood in");
+    world.wait(5 * PERIODS.look);
+    assert_eq!((0..6).filter(|it| world.has_head(*it)).count(), 3);
+
+    world.fleet.shelf(home).set_full(false);
+    assert!(
+        world.run_until(5 * PERIODS.look, |it| it.has_head(home) && it.files(spare).is_empty())
+    );
+}
+
+#[test]
+fn no_spare_stands_in_for_a_disk_that_fails_briefly() {
+    let mut world = World::new(6, 0);
+    let owner = world.filled();
+    world.end(owner);
+    let home = world.homes[0];
+    world.fleet.shelf(home).set_full(true);
+    assert_eq!(world.count(home), Some(Shortfall::Unusable));
+    world.wait(PERIODS.stand_in / 2);
+    world.fleet.shelf(home).set_full(false);
+    assert!(!world.mends((home + 3) % 6, 3 * PERIODS.stand_in));
+}

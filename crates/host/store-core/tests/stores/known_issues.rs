@@ -89,18 +89,6 @@ fn known_issue_a_drained_host_deletes_its_copy_though_a_second_drain_soon_follow
 }
 
 #[test]
-#[should_panic = "no spare has stood in"]
-fn known_issue_a_spare_stands_in_for_a_home_whose_disk_is_dead() {
-    let mut world = World::new(6, 0);
-    let owner = world.filled();
-    world.end(owner);
-    let home = world.homes[0];
-    world.sabotage(home).wipe();
-    world.fleet.shelf(home).set_full(true);
-    assert!(world.mends((home + 3) % 6, 10 * PERIODS.stand_in), "no spare has stood in");
-}
-
-#[test]
 #[should_panic = "it waits for each piece"]
 fn known_issue_a_distant_store_fetches_many_pieces_in_a_round_trip() {
     let round_trip = SECOND / 5;
