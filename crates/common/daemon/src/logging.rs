@@ -3,6 +3,9 @@
 //! All of a cell's nodes log at the same moments, so a reader that stalls or goes away would
 //! otherwise stop them together. Lines wait in a bounded queue for a thread of their own. Those
 //! that do not fit, or cannot be written, are counted.
+//!
+//! A log that is a file is synced as it grows. Otherwise the kernel writes minutes of it back at
+//! once, on all nodes together, and their own syncs wait behind that.
 
 use prometheus_client::metrics::counter::Counter;
 use rustix::event::{PollFd, PollFlags, poll};
@@ -10,11 +13,13 @@ use rustix::io::Errno;
 use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Condvar, LazyLock, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 use tracing::level_filters::LevelFilter;
 
 const MAX_QUEUED_BYTES: usize = 1 << 20;
+const SYNC_AFTER_BYTES: usize = 256 << 10;
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 
 static QUEUE: LazyLock<Queue> = LazyLock::new(Queue::default);
@@ -33,8 +38,20 @@ pub fn start(style: Style, level: LevelFilter) -> io::Result<()> {
         Style::Json => lines.json().flatten_event(true).init(),
         Style::Text => lines.with_target(false).init(),
     }
-    let writer = std::thread::Builder::new().name("logging".into());
-    writer.spawn(|| QUEUE.drain_to(io::stderr().as_fd())).map(drop)
+    // A pipe or a socket refuses the sync, and needs none.
+    start_threads(&QUEUE, io::stderr(), || _ = rustix::fs::fdatasync(io::stderr()))
+}
+
+/// Syncs have a thread of their own, so that a slow disk loses no line.
+fn start_threads(
+    queue: &'static Queue,
+    out: impl AsFd + Send + 'static,
+    mut sync: impl FnMut() + Send + 'static,
+) -> io::Result<()> {
+    let (ask_for_sync, asked) = mpsc::sync_channel(1);
+    let thread = |name: &str| std::thread::Builder::new().name(name.into());
+    thread("log-sync").spawn(move || asked.iter().for_each(|()| sync()))?;
+    thread("logging").spawn(move || queue.drain_to(out.as_fd(), &ask_for_sync)).map(drop)
 }
 
 /// Adds a message for the user to the log, whatever its level.
@@ -91,8 +108,8 @@ impl Queue {
         self.changed.notify_all();
     }
 
-    fn drain_to(&self, out: BorrowedFd) -> ! {
-        let mut reported = 0;
+    fn drain_to(&self, out: BorrowedFd, ask_for_sync: &SyncSender<()>) -> ! {
+        let (mut reported, mut unsynced) = (0, 0);
         loop {
             let line = self.next_line();
             if write_line(out, &line).is_err() {
@@ -101,6 +118,12 @@ impl Queue {
                 // A supervisor or a platform has no metrics to say it in.
                 reported = self.lost.get();
                 tracing::warn!(lines = reported, "log lines have been lost since the start");
+            }
+            unsynced += line.len();
+            if unsynced >= SYNC_AFTER_BYTES {
+                unsynced = 0;
+                // If one is asked for already, it has yet to begin.
+                _ = ask_for_sync.try_send(());
             }
             self.waiting().bytes -= line.len();
             self.changed.notify_all();
@@ -157,8 +180,32 @@ mod tests {
 
     fn queue_to_a_pipe() -> (&'static Queue, PipeReader) {
         let (queue, (reader, writer)) = (&*Box::leak(Box::<Queue>::default()), io::pipe().unwrap());
-        std::thread::spawn(move || queue.drain_to(writer.as_fd()));
+        start_threads(queue, writer, || {}).unwrap();
         (queue, reader)
+    }
+
+    #[test]
+    fn a_growing_log_is_synced_and_a_sync_that_hangs_loses_no_line() {
+        let (queue, (began, syncs)) = (&*Box::leak(Box::<Queue>::default()), mpsc::channel());
+        let hang = move || {
+            began.send(()).unwrap();
+            loop {
+                std::thread::park();
+            }
+        };
+        start_threads(queue, std::fs::File::create("/dev/null").unwrap(), hang).unwrap();
+        let log = |bytes| {
+            queue.push(vec![b'x'; bytes]);
+            while queue.waiting().bytes > 0 {
+                queue.flush();
+            }
+        };
+        log(SYNC_AFTER_BYTES - 1);
+        assert!(syncs.try_recv().is_err());
+        log(1);
+        syncs.recv_timeout(Duration::from_secs(60)).expect("a sync has begun");
+        (0..20).for_each(|_| log(SYNC_AFTER_BYTES));
+        assert_eq!(queue.lost.get(), 0);
     }
 
     #[test]
