@@ -30,7 +30,7 @@ pub mod waits;
 mod witness;
 pub mod workload;
 
-pub use fleet::become_slow_store;
+pub use fleet::{become_slow_store, serve_stores};
 pub use machine::{Cores, restart_with_tuned_heap};
 pub use mesh::{become_gateway, start_proxy};
 pub use options::{Options, Running, StartAt};

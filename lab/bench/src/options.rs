@@ -51,6 +51,8 @@ pub struct Options {
     pub breakdown: bool,
     pub host_disk: HostDisk,
     pub disk_threads: NonZero<usize>,
+    /// Where `bench stores` listens, for each zone. With none, real stores run on this machine.
+    pub store_machines: Vec<String>,
     pub history: Option<PathBuf>,
     pub history_every: NonZero<usize>,
     pub gateways: Option<usize>,
@@ -125,12 +127,34 @@ impl Options {
             !workload.has_copies() || self.host_disk != HostDisk::None,
             Invalid(problem.into())
         );
-        let Some(running) = &self.running else { return Ok(()) };
         let require = |holds: bool, problem: &str| {
             ensure!(holds, Invalid(problem.into()));
             Ok(())
         };
         let has = |test: fn(&FaultKind) -> bool| workload.faults.iter().any(|it| test(&it.kind));
+        if !self.store_machines.is_empty() {
+            require(
+                workload.has_copies() && self.host_disk == HostDisk::Real,
+                "--stores needs --host-disk real, and a workload with `copies = 3`",
+            )?;
+            require(
+                self.store_machines.len() == COPIES,
+                "--stores takes one address for each zone",
+            )?;
+            let forges_a_copy = |kind: &FaultKind| {
+                matches!(
+                    kind,
+                    FaultKind::ProgramRollback { .. }
+                        | FaultKind::ProgramTamper { .. }
+                        | FaultKind::ProgramClone { stale: true, .. }
+                )
+            };
+            require(
+                !has(forges_a_copy),
+                "one program's copy cannot be forged on another machine; use `store-tamper`",
+            )?;
+        }
+        let Some(running) = &self.running else { return Ok(()) };
         let adds_dormant = workload.mesh.dormant_volumes > 0
             || has(|kind| matches!(kind, FaultKind::CellGrowth { .. }));
         require(

@@ -22,6 +22,7 @@ pub struct Report {
     pub unharmed: Calls,
     pub takeovers: Takeovers,
     pub copies: Mending,
+    pub beats_per_s: f64,
     pub passed_over: PassedOver,
     pub mesh: Mesh,
     pub hedges: Hedges,
@@ -184,6 +185,10 @@ impl Report {
                 mend_s: rounded(fleet.slowest_mending.as_secs_f64()),
                 unmended: fleet.unmended,
             },
+            beats_per_s: match fleet.beats {
+                0 => 0.0,
+                beats => rounded(beats as f64 / f64::from(results.duration_s)),
+            },
             passed_over: fleet.passed_over,
             mesh: Mesh {
                 cpu_us_per_write: per_write(mesh.cpu),
@@ -283,6 +288,9 @@ impl fmt::Display for Report {
         if self.copies.mend_s > 0.0 {
             let Mending { mend_s, unmended } = self.copies;
             writeln!(f, "copies  mended within {mend_s} s, but for {unmended} volumes")?;
+        }
+        if self.beats_per_s > 0.0 {
+            writeln!(f, "beats   {:.0} a second, from owners to stores", self.beats_per_s)?;
         }
         let PassedOver { hosts, programs } = self.passed_over;
         if hosts + programs > 0 {

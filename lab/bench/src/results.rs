@@ -114,6 +114,9 @@ pub struct FleetResults {
     pub unmended: u64,
     #[serde(default)]
     pub passed_over: PassedOver,
+    /// What owners sent to stores as signs of life, in the measured time.
+    #[serde(default)]
+    pub beats: u64,
 }
 
 /// With copies, how many victims the faults went without, so as to harm each volume in only one zone.
@@ -321,6 +324,7 @@ impl FleetResults {
         self.takeovers.merge(&other.takeovers);
         self.slowest_mending = self.slowest_mending.max(other.slowest_mending);
         self.unmended += other.unmended;
+        self.beats += other.beats;
         self.passed_over.hosts += other.passed_over.hosts;
         self.passed_over.programs += other.passed_over.programs;
         self.late.merge(&other.late);

@@ -57,6 +57,7 @@ fn prepare_and_play(plan: &Plan, options: &Options) -> Result<Results> {
         part: options.part(),
         run: running.map_or("volume", |running| &running.name),
         disks: Disks { syncs: baseline.syncs, real: options.real_disks(scratch.path())? },
+        store_machines: &options.store_machines,
         breakdown: options.breakdown,
         history,
         journal,

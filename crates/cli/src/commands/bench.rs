@@ -3,7 +3,7 @@ use crate::output::OutputMode;
 use anyhow::{Context, Result};
 use serde_json::json;
 use signal_hook::consts::{SIGINT, SIGTERM};
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpListener};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -76,6 +76,18 @@ enum BenchVerb {
         #[command(flatten)]
         outputs: OutputArgs,
     },
+    /// Run one zone's stores on this machine, for runs that name it in `--stores`.
+    Stores {
+        /// Anyone who reaches this address can start stores here, so keep it to a test network.
+        #[arg(long, value_name = "ADDRESS")]
+        listen: SocketAddr,
+        /// A folder on the disk that is to be measured.
+        #[arg(long, default_value_os_t = std::env::temp_dir())]
+        dir: PathBuf,
+        /// Leave the stores' files and logs in that folder.
+        #[arg(long)]
+        keep: bool,
+    },
     /// Delay the links to one node or gateway. A run starts these for itself.
     #[command(hide = true)]
     Proxy { listen: SocketAddr, to: SocketAddr, round_trip_us: u64 },
@@ -102,6 +114,11 @@ struct MachineArgs {
     /// How many syncs of real host disks may be under way at once.
     #[arg(long, value_name = "N", default_value = "64")]
     disk_threads: NonZero<usize>,
+    // Gains copies that share no disk or core. Off, since it needs three more machines. Turn it on
+    // to measure lost zones at full size. See journal/copies-at-scale.md.
+    /// Put each zone's real stores on another machine, where `bench stores` listens.
+    #[arg(long, value_name = "A,B,C", value_delimiter = ',')]
+    stores: Vec<String>,
     /// A folder on the disk that is to be measured.
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     dir: PathBuf,
@@ -202,6 +219,13 @@ pub fn run(args: Args, output: OutputMode) -> Result<()> {
             write(&picture, picture::against_load(&points).map_err(Failure::usage)?)?;
             Ok(output.print(&json!({"picture": picture}), picture.display())?)
         }
+        Some(BenchVerb::Stores { listen, dir, keep }) => {
+            let listener =
+                TcpListener::bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
+            let listen = listener.local_addr()?;
+            output.print(&json!({"listen": listen}), format_args!("listening on {listen}"))?;
+            match tallyguard_bench::serve_stores(&listener, &std::env::current_exe()?, &dir, keep)? {}
+        }
         Some(BenchVerb::Proxy { listen, to, round_trip_us }) => {
             let round_trip = Duration::from_micros(round_trip_us);
             let _proxy = tallyguard_bench::start_proxy(listen, to, round_trip)?;
@@ -267,6 +291,7 @@ impl MachineArgs {
             breakdown: self.breakdown,
             host_disk,
             disk_threads,
+            store_machines: self.stores,
             history: None,
             history_every: NonZero::<usize>::MIN,
             gateways: gateways.map(usize::from),

@@ -1,8 +1,8 @@
-//! Loopback ports that stay ours while their servers start and restart.
+//! Ports that stay ours while their servers start and restart.
 
 use rustix::net::{self, AddressFamily, SocketFlags, SocketType, sockopt};
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::os::fd::OwnedFd;
 
 pub struct Reserved {
@@ -13,14 +13,18 @@ pub struct Reserved {
 
 impl Reserved {
     pub fn new(gateways: usize) -> io::Result<Self> {
-        let (socket, agent) = hold()?;
+        let (socket, agent) = hold(Ipv4Addr::LOCALHOST.into())?;
         let mut reserved = Self { sockets: vec![socket], agent, gateways: Vec::new() };
         reserved.gateways = (0..gateways).map(|_| reserved.another()).collect::<Result<_, _>>()?;
         Ok(reserved)
     }
 
     pub fn another(&mut self) -> io::Result<SocketAddr> {
-        let (socket, address) = hold()?;
+        self.another_on(Ipv4Addr::LOCALHOST.into())
+    }
+
+    pub fn another_on(&mut self, ip: IpAddr) -> io::Result<SocketAddr> {
+        let (socket, address) = hold(ip)?;
         self.sockets.push(socket);
         Ok(address)
     }
@@ -28,10 +32,10 @@ impl Reserved {
 
 /// Linux gives the port of a bound socket to nobody who asks for a free one. But a server that
 /// names it may listen there, if both set `SO_REUSEADDR` and this one does not listen.
-fn hold() -> io::Result<(OwnedFd, SocketAddr)> {
-    let socket =
-        net::socket_with(AddressFamily::INET, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
-    net::bind(&socket, &SocketAddr::from(([127, 0, 0, 1], 0)))?;
+fn hold(ip: IpAddr) -> io::Result<(OwnedFd, SocketAddr)> {
+    let family = if ip.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+    let socket = net::socket_with(family, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+    net::bind(&socket, &SocketAddr::new(ip, 0))?;
     sockopt::set_socket_reuseaddr(&socket, true)?;
     let address = net::getsockname(&socket)?.try_into()?;
     Ok((socket, address))

@@ -152,6 +152,7 @@ impl Program {
         match (&event, &it.life) {
             (LinkEvent::Send(_, ToStore::Ask { head }), _) => homes.head = Some(*head),
             (LinkEvent::Send(_, ToStore::Beat { acked }), Life::Open(_)) => {
+                cx.score.results.beats += u64::from(cx.score.measured.contains(&cx.now));
                 homes.head = acked.or(homes.head);
                 if homes.damaged_at.is_some()
                     && homes.next_audit <= cx.now

@@ -30,7 +30,7 @@ mod timers;
 pub use clock::Clock;
 pub use disks::Disks;
 pub use placement::enrol_hosts;
-pub use real_stores::become_slow_store;
+pub use real_stores::{become_slow_store, serve_stores};
 pub use score::{Fate, Home, Intent, Score};
 
 use crate::plan::Plan;
@@ -63,6 +63,8 @@ pub struct Setup<'a> {
     /// What the volumes' names start with.
     pub run: &'a str,
     pub disks: Disks,
+    /// By zone. With none, real stores run on this machine.
+    pub store_machines: &'a [String],
     pub breakdown: bool,
     /// The file, and how many volumes there are for each that it records.
     pub history: Option<(SharedFile, usize)>,

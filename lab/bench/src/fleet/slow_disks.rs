@@ -17,7 +17,7 @@ use tallyguard_sdk::protocol::Hash;
 use tallyguard_sdk::{Completion, Disk, DiskOp, News};
 
 /// When one host's disk is slow, from the start of the measured time, and by how much.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct SlowSpells(Vec<(Range<Duration>, RangeInclusive<Duration>)>);
 
 impl SlowSpells {
@@ -97,19 +97,19 @@ pub enum Access {
 
 impl Context<'_> {
     /// Real stores delay and count their own operations. `zero` is the start of the measured time.
-    pub fn announce_slow_spells(&self, zero: Duration) -> std::io::Result<()> {
-        let Some(real) = &self.stores.real else { return Ok(()) };
+    pub fn announce_slow_spells(&self, zero: Duration) {
+        let Some(real) = &self.stores.real else { return };
         let zero = SystemTime::now() + zero - self.setup.now();
         let hosts = self.network.hosts.iter().enumerate();
-        let mut slowed =
-            hosts.filter_map(|(store, host)| Some((store, host.slow_spells.as_ref()?)));
-        slowed.try_for_each(|(store, spells)| real.announce_spells(store, spells, zero))
+        let slowed = hosts.filter_map(|(store, host)| Some((store, host.slow_spells.as_ref()?)));
+        slowed.for_each(|(store, spells)| real.announce_spells(store, spells, zero));
+        real.settle();
     }
 
     pub fn count_real_stores_delays(&mut self) {
         let Some(real) = &self.stores.real else { return };
-        for (store, host) in self.network.hosts.iter().enumerate() {
-            real.count_delays(store, host.number, &mut self.score.results.delayed);
+        for store in 0..self.network.hosts.len() {
+            real.count_delays(store, &mut self.score.results.delayed);
         }
     }
 

@@ -80,7 +80,7 @@ impl Shard<'_> {
             }
         }
         self.plan_host_faults();
-        self.cx.announce_slow_spells(zero)?;
+        self.cx.announce_slow_spells(zero);
         let over = end.max(zero + setup.plan.last_fault_ends());
         self.work_until(|shard| shard.cx.now + LOOK_UP >= zero)?;
         let earlier_hedges = self.cx.network.hedges();

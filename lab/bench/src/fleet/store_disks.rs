@@ -4,7 +4,6 @@ use super::stores::Stores;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_adversary::disk::Snapshot;
@@ -18,7 +17,7 @@ pub enum KeptDisk {
     #[default]
     Empty,
     Modelled(MemoryShelf),
-    Real(PathBuf),
+    Real(u64),
 }
 
 impl Stores {

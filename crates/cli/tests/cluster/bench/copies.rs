@@ -1,7 +1,8 @@
 //! Workloads with three copies. The small workload's six hosts are one group, with four programs on each.
 
 use super::{ARRIVALS, Bench, Report, with_faults};
-use crate::support::run;
+use crate::support::{Process, run};
+use std::ffi::OsString;
 
 fn with_copies(faults: &[&str]) -> Bench {
     Bench::new(&with_faults(faults).replace("[fleet]", "[fleet]\ncopies = 3"))
@@ -89,4 +90,46 @@ fn real_stores_outlast_a_slow_disk_and_a_lost_host() {
     assert_eq!((report.arrivals(), report.get("copies.unmended")), (ARRIVALS, 0.0));
     assert!(report.get("takeovers.count") > 0.0 && report.get("copies.mend_s") >= 2.0);
     assert!(report.get("slow_disks.syncs") > 0.0 && report.0["host_disk"] == "real");
+}
+
+#[test]
+fn each_zones_real_stores_can_run_elsewhere_and_that_zone_can_be_lost() {
+    let bench = with_copies(&[
+        r#"at_s = 0, kind = "host-slow-disk", zone = 0, for_s = 1, delay_ms = 20"#,
+        r#"at_s = 1.1, kind = "host-loss", zone = 1, for_s = 2"#,
+    ]);
+    let mut machines = [0, 1, 2].map(|zone| {
+        let (dir, listen) = (format!("zone-{zone}"), format!("127.0.0.{}:0", zone + 2));
+        std::fs::create_dir(bench.path(&dir)).unwrap();
+        let flags = ["bench", "stores", "--json", "--keep", "--dir", &dir, "--listen", &listen];
+        Process::spawn(&mut bench.tallyguard(&flags))
+    });
+    let addresses = machines.each_mut().map(|machine| {
+        let ready: serde_json::Value = machine.read_line().unwrap().parse().unwrap();
+        ready["listen"].as_str().unwrap().to_owned()
+    });
+    let report = bench.passes(&["--host-disk", "real", "--stores", &addresses.join(",")]);
+    assert_eq!((report.arrivals(), report.get("copies.unmended")), (ARRIVALS, 0.0));
+    assert!(report.get("takeovers.count") > 0.0 && report.get("copies.mend_s") >= 2.0);
+    assert!(report.get("slow_disks.syncs") > 0.0 && report.get("beats_per_s") > 0.0);
+    for zone in 0..3 {
+        let within = |dir| std::fs::read_dir(dir).unwrap().map(|it| it.unwrap().path());
+        let homes = within(bench.path(&format!("zone-{zone}"))).flat_map(within);
+        let mut homes = Vec::from_iter(homes.map(|it| it.file_name().unwrap().to_owned()));
+        homes.sort();
+        assert_eq!(homes, [zone, zone + 3].map(|host| format!("host-{host}")).map(OsString::from));
+    }
+}
+
+#[test]
+fn a_run_that_cannot_have_its_stores_elsewhere_says_why() {
+    let elsewhere = |bench: Bench, flags: &[&str], addresses| {
+        run(bench.command(flags).args(["--stores", addresses]))
+    };
+    let (real, closed) = (&["--host-disk", "real"], "127.0.0.1:1,127.0.0.1:1,127.0.0.1:1");
+    elsewhere(with_copies(&[]), &[], closed).fails(2, "needs --host-disk real");
+    elsewhere(with_copies(&[]), real, "127.0.0.1:1").fails(2, "one address for each zone");
+    let rollback = r#"at_s = 1, kind = "program-rollback", programs = 1, for_s = 1"#;
+    elsewhere(with_copies(&[rollback]), real, closed).fails(2, "cannot be forged");
+    elsewhere(with_copies(&[]), real, closed).fails(1, "cannot run the stores on 127.0.0.1:1");
 }

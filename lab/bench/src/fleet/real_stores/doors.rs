@@ -4,7 +4,7 @@ use mio::event::Event;
 use mio::net::TcpListener;
 use mio::{Interest, Registry, Token};
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use tallyguard_adversary::net::Captured;
 use tallyguard_io::{ReadBuffer, Socket, Stream};
 use tallyguard_protocol::envelope::Envelope;
@@ -23,13 +23,14 @@ pub struct AgentDoors {
 }
 
 impl AgentDoors {
-    pub fn new(count: usize, registry: Registry, first: Token) -> io::Result<Self> {
-        let door = |store| {
-            let mut listener = TcpListener::bind(([127, 0, 0, 1], 0).into())?;
+    /// Each store's door is on the address that is given for it.
+    pub fn new(ips: &[IpAddr], registry: Registry, first: Token) -> io::Result<Self> {
+        let door = |store: usize| {
+            let mut listener = TcpListener::bind((ips[store], 0).into())?;
             registry.register(&mut listener, Token(first.0 + 2 * store), Interest::READABLE)?;
             Ok((listener, None))
         };
-        let doors = (0..count).map(door).collect::<io::Result<_>>()?;
+        let doors = (0..ips.len()).map(door).collect::<io::Result<_>>()?;
         let buffer = ReadBuffer::new(READ_SIZE, MAX_HANDSHAKE);
         Ok(Self { doors, registry, first, buffer, heard: Vec::new() })
     }

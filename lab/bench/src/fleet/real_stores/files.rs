@@ -1,5 +1,6 @@
 //! What faults do to a real store's directory, and the audit of what it holds.
 
+use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::io::{self, BufReader, ErrorKind};
 use std::os::unix::fs::FileExt;
@@ -70,15 +71,18 @@ pub fn flip_a_byte(store: &Path, volume: VolumeId, [which, offset]: [u64; 2]) ->
     file.write_all_at(&[!byte[0]], offset)
 }
 
-/// Whether so many of these stores could each boot the volume alone.
-pub fn are_whole(stores: &[PathBuf], count: usize, volume: VolumeId, head: Digest) -> bool {
-    let listed = stores.iter().map(|store| (store, of_volume(store, volume)));
-    let may_be_whole = |it: &(_, Vec<_>)| head == Digest::EMPTY || log_of(head, &it.1).is_some();
-    let candidates = Vec::from_iter(listed.filter(may_be_whole));
-    let is_whole = |(store, files): &&(&PathBuf, Vec<FileName>)| {
-        let open = |file| File::open(path_of(store, volume, file));
-        let read = |file| open(file).map(|it| BufReader::with_capacity(READ_SIZE, it));
-        verify(volume, head, files, read).is_ok()
-    };
-    candidates.len() >= count && candidates.iter().filter(is_whole).take(count).count() == count
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Proof {
+    /// The store has a log of the right name.
+    Listing,
+    Hash,
+}
+
+/// Whether this store could boot the volume alone.
+pub fn is_whole(store: &Path, volume: VolumeId, head: Digest, proof: Proof) -> bool {
+    let files = of_volume(store, volume);
+    let open = |file| File::open(path_of(store, volume, file));
+    let read = |file| open(file).map(|it| BufReader::with_capacity(READ_SIZE, it));
+    let is_listed = head == Digest::EMPTY || log_of(head, &files).is_some();
+    is_listed && (matches!(proof, Proof::Listing) || verify(volume, head, &files, read).is_ok())
 }

@@ -1,13 +1,18 @@
 //! With `--host-disk real`, each host's store is the product's own process, on a real directory.
 //!
 //! Programs reach it over attested TCP links, and it reads heads through its host's agent.
+//! It runs in a [`rack`], on this machine or on its zone's.
 
+mod audit;
 mod doors;
 mod files;
 mod process;
+mod rack;
+mod rack_link;
 mod slow_shelf;
 mod sockets;
 
+pub use rack::serve_stores;
 pub use slow_shelf::become_slow_store;
 pub use sockets::{LinkEnd, SocketOrder};
 
@@ -15,19 +20,19 @@ use super::Setup;
 use super::port::Mailbox;
 use super::slow_disks::SlowSpells;
 use crate::results::Delayed;
+use audit::CopiesAudit;
 use doors::AgentDoors;
 use mio::event::Event;
 use mio::{Registry, Token};
-use process::{Janitor, StoreProcess};
+use rack::{RackReply, RackTask, StoreTask};
+use rack_link::{RackLink, RackThreads};
 use sockets::{BulkSockets, LinkSockets};
 use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, SystemTime};
 use tallyguard_adversary::net::Captured;
-use tallyguard_dev::Reserved;
-use tallyguard_protocol::group::COPIES;
 use tallyguard_protocol::ids::{Digest, VolumeId};
 use tallyguard_protocol::store_settings::{HostBriefing, StoreAddresses, StoreSettings};
 use tallyguard_protocol::token::Credentials;
@@ -44,10 +49,21 @@ pub struct RealStores {
     pub sockets: LinkSockets,
     bulk: BulkSockets,
     pub doors: AgentDoors,
-    stores: Vec<Arc<StoreProcess>>,
-    janitor: Janitor,
+    stores: Vec<PlacedStore>,
+    racks: Vec<RackLink>,
+    /// None if the stores are on other machines.
+    folder: Option<PathBuf>,
+    failures: mpsc::Receiver<io::Error>,
     last_number: u64,
-    _ports: Reserved,
+    /// It must be dropped after the links.
+    _threads: Vec<RackThreads>,
+}
+
+struct PlacedStore {
+    /// In the whole fleet.
+    host: usize,
+    rack: usize,
+    listen: SocketAddr,
 }
 
 impl RealStores {
@@ -58,35 +74,52 @@ impl RealStores {
         registry: &Registry,
         mailbox: &Arc<Mailbox>,
     ) -> io::Result<Self> {
-        let (workload, mut ports) = (&setup.plan.workload, Reserved::new(0)?);
-        let doors = AgentDoors::new(hosts.len(), registry.try_clone()?, DOORS)?;
-        let addresses = hosts.iter().map(|_| ports.another()).collect::<io::Result<Vec<_>>>()?;
-        let store = |(index, &host): (usize, &usize)| {
-            let peers = hosts.iter().zip(&addresses);
-            let peers = peers.filter(|it| workload.group_of(*it.0) == workload.group_of(host));
-            let peers = peers.map(|(&peer, &at)| (setup.machines[peer].key.public(), at));
-            let settings = StoreSettings {
+        let (workload, (failed, failures)) = (&setup.plan.workload, mpsc::channel());
+        let racks = match setup.store_machines {
+            [] => vec![RackLink::here(setup.image, folder, &failed)?],
+            machines => {
+                machines.iter().map(|it| RackLink::dial(it, &failed)).collect::<io::Result<_>>()?
+            }
+        };
+        // In this order, so that a failure drops the links first.
+        let (threads, racks): (Vec<_>, Vec<_>) = racks.into_iter().map(|it| (it.1, it.0)).unzip();
+        let place = |&host: &usize| {
+            let rack = workload.zone_of(host) % racks.len();
+            match racks[rack].await_reply(RackTask::ReservePort) {
+                Some(RackReply::Port(listen)) => Ok(PlacedStore { host, rack, listen }),
+                _ => Err(failures.try_recv().unwrap_or_else(io::Error::other)),
+            }
+        };
+        let stores = hosts.iter().map(place).collect::<io::Result<Vec<_>>>()?;
+        let ips = Vec::from_iter(stores.iter().map(|it| racks[it.rack].own_ip));
+        let doors = AgentDoors::new(&ips, registry.try_clone()?, DOORS)?;
+        for (index, &PlacedStore { host, rack, listen }) in stores.iter().enumerate() {
+            let peers =
+                stores.iter().filter(|it| workload.group_of(it.host) == workload.group_of(host));
+            let peers = peers.map(|it| (setup.machines[it.host].key.public(), it.listen));
+            let settings = Box::new(StoreSettings {
                 agent: doors.address(index)?,
-                listen: addresses[index],
+                listen,
                 metrics: None,
                 briefing: HostBriefing {
                     stores: StoreAddresses(peers.collect()),
                     ..HostBriefing::default()
                 },
                 capacity: Some(u64::MAX / 2),
-            };
-            let (home, is_slow) =
-                (folder.join(format!("host-{host}")), SlowSpells::of(setup.plan, host).is_some());
-            StoreProcess::new(setup.image, home, settings, is_slow).map(Arc::new)
-        };
+            });
+            let is_slow = SlowSpells::of(setup.plan, host).is_some();
+            racks[rack].ask(RackTask::Install { host, settings, is_slow }, drop);
+        }
         Ok(Self {
-            stores: hosts.iter().enumerate().map(store).collect::<io::Result<_>>()?,
             sockets: LinkSockets::new(registry.try_clone()?, LINKS),
             bulk: BulkSockets::spawn(mailbox.clone())?,
             doors,
-            janitor: Janitor::spawn()?,
+            stores,
+            racks,
+            folder: setup.store_machines.is_empty().then(|| folder.into()),
+            failures,
             last_number: 0,
-            _ports: ports,
+            _threads: threads,
         })
     }
 
@@ -101,7 +134,7 @@ impl RealStores {
     }
 
     pub fn address(&self, store: usize) -> SocketAddr {
-        self.stores[store].settings.listen
+        self.stores[store].listen
     }
 
     pub fn next_link(&mut self) -> LinkNumber {
@@ -121,80 +154,87 @@ impl RealStores {
         self.doors.give(store, envelope.envelope());
     }
 
+    fn tell(&self, store: usize, task: StoreTask) {
+        let PlacedStore { host, rack, .. } = self.stores[store];
+        self.racks[rack].ask(RackTask::On(host, task), drop);
+    }
+
     /// Kills the last launch, if there is one.
     pub fn start(&self, store: usize, credentials: Credentials) {
-        let store = self.stores[store].clone();
-        self.janitor.ask(move || store.launch(credentials));
+        self.tell(store, StoreTask::Launch(credentials.into()));
     }
 
     /// The store falls silent. Its kernel still takes what is sent, so no caller is told.
     pub fn freeze(&self, store: usize) {
-        self.stores[store].freeze();
+        self.tell(store, StoreTask::Freeze);
     }
 
     /// Waits for all that has been asked for.
     pub fn settle(&self) {
-        self.janitor.settle();
+        self.racks.iter().for_each(|rack| _ = rack.await_reply(RackTask::Settle));
     }
 
     pub fn take_failure(&self) -> Option<io::Error> {
-        self.janitor.take_failure()
+        self.failures.try_recv().ok()
     }
 
-    /// Copies a store's directory as it runs, and says where to.
-    pub fn keep_disk(&mut self, store: usize) -> PathBuf {
+    /// Copies a store's directory as it runs, and returns the copy's number.
+    pub fn keep_disk(&mut self, store: usize) -> u64 {
         let number = self.next_link().0;
-        let store = self.stores[store].clone();
-        let copy = store.home.join(format!("kept-{number}"));
-        let path = copy.clone();
-        self.janitor.ask(move || files::copy_volumes(&store.dir(), &copy));
-        path
+        self.tell(store, StoreTask::KeepDisk(number));
+        number
     }
 
-    pub fn restore_disk(&self, store: usize, kept: Option<PathBuf>) {
-        let dir = self.stores[store].dir();
-        self.janitor.ask(move || files::replace_volumes(&dir, kept.as_deref()));
+    pub fn restore_disk(&self, store: usize, kept: Option<u64>) {
+        self.tell(store, StoreTask::RestoreDisk(kept));
     }
 
     pub fn flip_a_byte(&self, store: usize, volume: VolumeId, random: [u64; 2]) {
-        let dir = self.stores[store].dir();
-        self.janitor.ask(move || files::flip_a_byte(&dir, volume, random));
+        self.tell(store, StoreTask::FlipAByte(volume, random));
+    }
+
+    fn dir_of(&self, store: usize) -> Option<PathBuf> {
+        Some(rack::home_of(self.folder.as_ref()?, self.stores[store].host).join(process::STORE_DIR))
     }
 
     pub fn folder_of(&self, store: usize, volume: VolumeId) -> PathBuf {
-        self.stores[store].dir().join(volume.to_string())
+        let dir = self.dir_of(store).expect("no run forges a copy on another machine");
+        dir.join(volume.to_string())
     }
 
+    /// A store on another machine may have some, so its loss has the volume audited.
     pub fn has_files(&self, store: usize, volume: VolumeId) -> bool {
-        !files::of_volume(&self.stores[store].dir(), volume).is_empty()
+        self.dir_of(store).is_none_or(|dir| !files::of_volume(&dir, volume).is_empty())
     }
 
-    /// Hashes these stores' files on another thread, which then says whether three hold all that `head` needs.
+    /// Hashes these stores' files. Another thread then says whether three hold all that `head` needs.
     pub fn audit(
         &self,
         stores: impl Iterator<Item = usize>,
         (volume, head): (VolumeId, Digest),
-        verdict: impl FnOnce(bool) + Send + 'static,
+        verdict: impl FnOnce(bool) + Send + Sync + 'static,
     ) {
-        let dirs = Vec::from_iter(stores.map(|store| self.stores[store].dir()));
-        self.janitor.ask(move || {
-            verdict(files::are_whole(&dirs, COPIES, volume, head));
-            Ok(())
-        });
+        let mut racks = Vec::from_iter(self.racks.iter().map(|it| (it.clone(), Vec::new())));
+        stores.map(|it| &self.stores[it]).for_each(|it| racks[it.rack].1.push(it.host));
+        racks.retain(|(_, hosts)| !hosts.is_empty());
+        CopiesAudit { racks, volume, head, verdict: Box::new(verdict) }.begin();
     }
 
     /// `zero` is the start of the measured time.
-    pub fn announce_spells(
-        &self,
-        store: usize,
-        spells: &SlowSpells,
-        zero: SystemTime,
-    ) -> io::Result<()> {
-        slow_shelf::announce(&self.stores[store].home, spells, zero)
+    pub fn announce_spells(&self, store: usize, spells: &SlowSpells, zero: SystemTime) {
+        self.tell(store, StoreTask::AnnounceSpells(spells.clone(), zero));
     }
 
-    pub fn count_delays(&self, store: usize, host: usize, delayed: &mut Delayed) {
-        slow_shelf::count(&self.stores[store].home, host, delayed);
+    pub fn count_delays(&self, store: usize, delayed: &mut Delayed) {
+        let PlacedStore { host, rack, .. } = self.stores[store];
+        let reply = self.racks[rack].await_reply(RackTask::On(host, StoreTask::CountDelays));
+        if let Some(RackReply::Delays { syncs, reads }) = reply
+            && syncs + reads > 0
+        {
+            delayed.hosts.insert(host);
+            delayed.syncs += syncs;
+            delayed.reads += reads;
+        }
     }
 }
 

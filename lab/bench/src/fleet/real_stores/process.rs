@@ -7,18 +7,18 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
-use std::sync::{Mutex, MutexGuard, mpsc};
-use std::thread::JoinHandle;
+use std::sync::{Mutex, MutexGuard};
 use tallyguard_enclave::channel;
 use tallyguard_enclave::stand_in::{Handover, Shielded};
 use tallyguard_protocol::store_settings::StoreSettings;
 use tallyguard_protocol::token::Credentials;
 
+pub const STORE_DIR: &str = "store";
 const LOG: &str = "store.log";
 
 pub struct StoreProcess {
     pub home: PathBuf,
-    pub settings: StoreSettings,
+    settings: StoreSettings,
     image: PathBuf,
     /// Some fault slows its disk.
     is_slow: bool,
@@ -37,7 +37,7 @@ impl StoreProcess {
     }
 
     pub fn dir(&self) -> PathBuf {
-        self.home.join("store")
+        self.home.join(STORE_DIR)
     }
 
     fn child(&self) -> MutexGuard<'_, Option<Child>> {
@@ -82,48 +82,5 @@ impl StoreProcess {
 impl Drop for StoreProcess {
     fn drop(&mut self) {
         _ = self.kill();
-    }
-}
-
-type JanitorsTask = Box<dyn FnOnce() -> io::Result<()> + Send>;
-
-/// The thread that launches a shard's stores and handles their directories, in the order asked.
-pub struct Janitor {
-    running: Option<(mpsc::Sender<JanitorsTask>, JoinHandle<()>)>,
-    failures: mpsc::Receiver<io::Error>,
-}
-
-impl Janitor {
-    pub fn spawn() -> io::Result<Self> {
-        let ((tasks, asked), (failed, failures)) = (mpsc::channel(), mpsc::channel());
-        let serve = move || {
-            let errors = asked.into_iter().filter_map(|task: JanitorsTask| task().err());
-            errors.for_each(|error| _ = failed.send(error));
-        };
-        Ok(Self { running: Some((tasks, tallyguard_io::spawn("fleet-janitor", serve)?)), failures })
-    }
-
-    pub fn ask(&self, task: impl FnOnce() -> io::Result<()> + Send + 'static) {
-        let (tasks, _) = self.running.as_ref().expect("it runs until it is dropped");
-        tasks.send(Box::new(task)).expect("no task panics");
-    }
-
-    pub fn settle(&self) {
-        let (done, awaited) = mpsc::channel();
-        self.ask(move || done.send(()).map_err(io::Error::other));
-        awaited.recv().expect("no task panics");
-    }
-
-    pub fn take_failure(&self) -> Option<io::Error> {
-        self.failures.try_recv().ok()
-    }
-}
-
-impl Drop for Janitor {
-    fn drop(&mut self) {
-        if let Some((tasks, thread)) = self.running.take() {
-            drop(tasks);
-            _ = thread.join();
-        }
     }
 }

@@ -1,7 +1,6 @@
 //! The fault `host-slow-disk` for a real store: each sync and read holds its thread for that much longer.
 
 use crate::fleet::slow_disks::SlowSpells;
-use crate::results::Delayed;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
@@ -34,12 +33,10 @@ pub fn announce(home: &Path, spells: &SlowSpells, zero: SystemTime) -> io::Resul
     fs::write(home.join(SPELLS), serde_json::to_vec(&(zero, spells))?)
 }
 
-pub fn count(home: &Path, host: usize, delayed: &mut Delayed) {
-    let Ok(delays) = fs::read(home.join(DELAYS)) else { return };
-    let count = |kind| delays.iter().filter(|&&it| it == kind).count() as u64;
-    delayed.hosts.insert(host);
-    delayed.syncs += count(SYNC);
-    delayed.reads += count(READ);
+/// The syncs and the reads that were delayed.
+pub fn count(home: &Path) -> [u64; 2] {
+    let delays = fs::read(home.join(DELAYS)).unwrap_or_default();
+    [SYNC, READ].map(|kind| delays.iter().filter(|&&it| it == kind).count() as u64)
 }
 
 impl SlowShelf {
