@@ -65,6 +65,11 @@ impl HeadWatch {
         FreshReading(self.asked + 1)
     }
 
+    /// If it `can_wait`, the reading comes only when the store has another cause for one.
+    pub fn want_unless(&mut self, can_wait: bool, manifest: &Arc<CopiedVolume>) -> FreshReading {
+        if can_wait { FreshReading(self.asked + 1) } else { self.want(manifest) }
+    }
+
     /// Any reading will do, so it does not displace one that a launch wants.
     pub fn want_any(&mut self, manifest: &Arc<CopiedVolume>) {
         self.wanted.get_or_insert_with(|| manifest.clone());

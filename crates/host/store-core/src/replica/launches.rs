@@ -3,13 +3,13 @@
 use super::Replica;
 use super::heads::FreshReading;
 use super::looks::FreshLook;
-use super::vacancy::OwnerSigns;
+use super::vacancy::{OwnerSigns, Watcher};
 use crate::LinkNumber;
 use crate::surroundings::Surroundings;
 use crate::wake::NextWake;
 use std::sync::Arc;
 use std::time::Duration;
-use tallyguard_copies::{FromStore, LinkRefusal, Shortfall, ToStore, Vacancy};
+use tallyguard_copies::{FromStore, LinkRefusal, Shortfall, ToStore};
 use tallyguard_layout::{FileKind, Needs, counter_of};
 use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::ids::{Digest, OwnerId, PublicKey};
@@ -23,15 +23,16 @@ const MAX_LINKS_OF_A_MACHINE: usize = 32;
 
 #[derive(Debug)]
 pub(super) struct LinkedLaunch {
-    launch: OwnerId,
+    pub launch: OwnerId,
     pub machine: PublicKey,
     pub manifest: Arc<CopiedVolume>,
     claim: Option<StatedClaim>,
     question: Option<BootQuestion>,
     /// The files that it may be reading, and when they may go.
     pub pin: Option<(Needs, Duration)>,
-    /// If it watches, what it was last told.
-    watch: Option<Option<Vacancy>>,
+    pub watch: Option<Watcher>,
+    /// It knows that this store is one of its homes, or has been told that it stands in.
+    pub knows_the_holder: bool,
     pub untaken: usize,
 }
 
@@ -64,7 +65,11 @@ impl LinkedLaunch {
     }
 
     pub fn is_waiting(&self) -> bool {
-        self.question.is_some() || self.claim.is_some_and(|it| it.awaits.is_some())
+        self.question.is_some() || self.has_an_open_claim()
+    }
+
+    pub fn has_an_open_claim(&self) -> bool {
+        self.claim.is_some_and(|it| it.awaits.is_some())
     }
 
     pub fn watches(&self) -> bool {
@@ -90,8 +95,18 @@ impl Replica {
         }
         self.trial = None;
         let (claim, question, pin, watch) = (None, None, None, None);
-        let linked =
-            LinkedLaunch { launch, machine, manifest, claim, question, pin, watch, untaken: 0 };
+        let knows_the_holder = manifest.homes().contains(&around.settings.machine);
+        let linked = LinkedLaunch {
+            launch,
+            machine,
+            manifest,
+            claim,
+            question,
+            pin,
+            watch,
+            knows_the_holder,
+            untaken: 0,
+        };
         self.launches.insert(link, linked);
     }
 
@@ -110,6 +125,7 @@ impl Replica {
         while let Some(&link) = self.launches.keys().next() {
             self.refuse(link, why, around);
         }
+        self.signs.excuse(around.now);
     }
 
     pub fn refuse_revoked_launches(&mut self, around: &mut Surroundings) {
@@ -138,6 +154,7 @@ impl Replica {
         message: ToStore,
         around: &mut Surroundings,
     ) -> Result<(), LinkRefusal> {
+        let is_idle_spare = self.is_idle_spare();
         let Some(caller) = self.launches.get_mut(&link) else { return Ok(()) };
         let now = around.now;
         match (message, caller.claim) {
@@ -162,7 +179,9 @@ impl Replica {
                 }
             }
             (ToStore::Ask { head }, None) => {
-                let (reading, look) = (self.heads.want(&caller.manifest), self.looks.want());
+                let reading = self.heads.want_unless(is_idle_spare, &caller.manifest);
+                let look = self.looks.want();
+                caller.watch.iter_mut().for_each(|it| it.note_boot(now));
                 caller.question = Some(BootQuestion { head, reading, look, told: None });
                 caller.pin = self.files.find(head).map(|needs| (needs, now + PIN_PATIENCE));
                 self.mending.hurry();
@@ -171,9 +190,10 @@ impl Replica {
             (ToStore::Claimed { epoch }, None) => {
                 let named = self.heads.trusted().map(|it| (it.epoch, it.owner));
                 let is_named = named == Some((epoch, Some(caller.launch)));
-                let awaits = (!is_named).then(|| self.heads.want(&caller.manifest));
+                let awaits =
+                    (!is_named).then(|| self.heads.want_unless(is_idle_spare, &caller.manifest));
                 caller.claim = Some(StatedClaim { epoch, awaits, acked: None, told: None });
-                (caller.question, caller.watch) = (None, None);
+                (caller.question, caller.watch, caller.knows_the_holder) = (None, None, true);
                 let launch = caller.launch;
                 self.launches
                     .values_mut()
@@ -184,7 +204,7 @@ impl Replica {
             (ToStore::Claimed { epoch }, Some(claim)) if epoch == claim.epoch => {}
             (ToStore::Substitute, _) => self.stand_in(around)?,
             (ToStore::Watch { volume, epoch }, _) if volume == self.id => {
-                caller.watch = Some(None);
+                caller.watch.get_or_insert_default().ask_again();
                 if self.heads.known.is_none_or(|it| it.epoch < epoch) {
                     self.heads.want(&caller.manifest);
                 }
@@ -226,12 +246,16 @@ impl Replica {
     /// Says `Keeps` to the owner's links, before anything answers their appends.
     pub(super) fn greet_owner(&mut self, around: &mut Surroundings) {
         let (is_holder, mut manifest) = (self.is_holder(), None);
+        let wants_beats = !is_holder && self.launches.values().any(LinkedLaunch::watches);
         for (&link, caller) in &mut self.launches {
             if let Some(claim) = &mut caller.claim
                 && claim.awaits.is_none()
                 && claim.told.replace(is_holder) != Some(is_holder)
             {
                 around.send(link, FromStore::Keeps { is_holder });
+                if wants_beats && self.signs == OwnerSigns::Vacant {
+                    around.send(link, FromStore::Missed);
+                }
                 manifest = Some(caller.manifest.clone());
             }
         }
@@ -284,7 +308,10 @@ impl Replica {
     }
 
     pub(super) fn answer_boots(&mut self, around: &mut Surroundings, wake: &mut NextWake) {
-        let is_ready = |it: &BootQuestion| self.heads.has(it.reading) && self.looks.has(it.look);
+        // No head could change the answer of a spare that has no files.
+        let is_ready = |it: &BootQuestion| {
+            (self.heads.has(it.reading) || self.is_empty_spare()) && self.looks.has(it.look)
+        };
         let ready = self
             .launches
             .iter()
@@ -321,33 +348,12 @@ impl Replica {
         }
     }
 
-    pub(super) fn tell_standbys(&mut self, around: &mut Surroundings, wake: &mut NextWake) {
-        let Some(head) =
-            self.heads.known.filter(|_| self.launches.values().any(LinkedLaunch::watches))
-        else {
-            return;
-        };
-        let before = self.signs;
-        self.signs.advance(&mut self.heads, self.manifests.latest(), around.now, wake);
-        if self.signs != before && matches!(self.signs, OwnerSigns::Answered { .. }) {
-            let owners = self.launches.iter().filter(|it| it.1.is_owner());
-            owners.for_each(|(link, _)| around.send(*link, FromStore::Missed));
-        }
-        let owners_group =
-            self.launches.values().find(|it| it.is_owner()).map(|it| it.manifest.group_id());
-        for (&link, caller) in &mut self.launches {
-            // The operator wants that owner gone, and a hostile or revoked host need never stop its beats.
-            let own = caller.manifest.signed_group();
-            let is_outranked = owners_group.is_some_and(|it| it.hash != own.id.hash)
-                && own.may_replace(owners_group)
-                && !Bug::BeatsOutrankALaterGroup.is_planted();
-            let vacancy = Vacancy {
-                epoch: head.epoch,
-                is_vacant: is_outranked || self.signs == OwnerSigns::Vacant,
-            };
-            if caller.watch.as_mut().is_some_and(|told| told.replace(vacancy) != Some(vacancy)) {
-                around.send(link, FromStore::Vacancy(vacancy));
-            }
-        }
+    fn is_empty_spare(&self) -> bool {
+        self.reserved.is_none() && self.files.len() == 0
+    }
+
+    /// Nothing rests on what it knows of the head, so it need not follow each change of owner.
+    pub(super) fn is_idle_spare(&self) -> bool {
+        self.is_empty_spare() && !self.launches.values().any(LinkedLaunch::watches)
     }
 }
