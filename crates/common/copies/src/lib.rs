@@ -25,12 +25,15 @@ pub use request::{Completes, FilePiece, ToStore};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::time::Duration;
+use tallyguard_protocol::planted::Size;
 use tallyguard_protocol::wire::{Format, Malformed};
 
 const STORE_LINK: Format = Format::new("store link", 1);
 
 /// The most bytes of a file in one message.
 pub const MAX_PIECE: usize = 1 << 20;
+/// What an owner cuts a long append into. See [`FilePiece::has_more_behind`].
+pub const SMALL_PIECE: Size = Size { usual: 16 << 10, shrunk: 400 };
 /// The longest encoding of a message.
 pub const MAX_MESSAGE: usize = MAX_PIECE + 1024;
 /// The most bytes of appends on one link that may await [`FromStore::Taken`]. A store closes a link that has more.

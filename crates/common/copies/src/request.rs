@@ -1,6 +1,6 @@
 //! What a caller sends.
 
-use crate::{HeadPosition, MAX_PIECE, MAX_VOLUMES_LISTED, StoreMessage};
+use crate::{HeadPosition, MAX_PIECE, MAX_VOLUMES_LISTED, SMALL_PIECE, StoreMessage};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyguard_layout::{FileName, GroupId};
@@ -122,6 +122,14 @@ pub struct FilePiece {
     pub acked: Option<Digest>,
     /// At most [`MAX_PIECE`].
     pub bytes: Bytes,
+}
+
+impl FilePiece {
+    /// Whether the owner sends the next piece without waiting for this one's answer, so that one sync can serve both.
+    /// No append ends on such a piece. A store of release 0.7 does not wait, and syncs more often.
+    pub fn has_more_behind(&self) -> bool {
+        self.completes == Completes::Nothing && self.bytes.len() == SMALL_PIECE.get()
+    }
 }
 
 /// What a piece completes, so that a store can check it.

@@ -1,19 +1,23 @@
 //! The owner's appends, from their link to the disk.
 //!
-//! Each file has one write outstanding, and all that comes meanwhile goes into the next. A log is always
-//! contiguous on the disk, so pieces after a gap wait here while the store fetches it.
+//! Each file has one write outstanding, and all that comes meanwhile goes into the next. The small pieces of
+//! one append are gathered first, so that they cost few syncs. A log is always contiguous on the disk, so pieces
+//! after a gap wait here while the store fetches it.
 
 use super::files::{KeptFile, ScanStart};
 use super::{DiskTask, Replica};
 use crate::surroundings::Surroundings;
+use crate::wake::NextWake;
 use crate::{FileSlot, LinkNumber, VolumeOp};
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::time::Duration;
-use tallyguard_copies::{Completes, FilePiece, FromStore, LinkRefusal, MAX_PIECE, MAX_UNTAKEN};
+use tallyguard_copies::{
+    Completes, FilePiece, FromStore, LinkRefusal, MAX_PIECE, MAX_UNTAKEN, SMALL_PIECE,
+};
 use tallyguard_layout::{FileKind, FileName, Listed, Scanned};
 use tallyguard_protocol::ids::Hash;
-use tallyguard_protocol::planted::Bug;
+use tallyguard_protocol::planted::{Bug, Size};
 
 /// A piece counts as this much longer against its link's limit, which so bounds empty ones too.
 const PIECE_OVERHEAD: usize = 128;
@@ -21,6 +25,10 @@ const PIECE_OVERHEAD: usize = 128;
 const MAX_FILES: usize = 1 << 17;
 /// The most files that an owner may have begun and not finished.
 const MAX_INFLOWS: usize = 1024;
+/// So many small pieces are worth a sync. An owner's window has room for more.
+const PIECES_GATHERED: Size = Size { usual: MAX_PIECE / SMALL_PIECE.usual, shrunk: 2 };
+/// On a slow link fewer are written after this long, and their answers show the owner that its work moves.
+const GATHERING_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(super) struct Inflow {
@@ -34,6 +42,7 @@ pub(super) struct Inflow {
     /// Of a checkpoint or a segment.
     draft: Option<Box<ArrivingDraft>>,
     pub written_at: Option<Duration>,
+    gathers_since: Option<Duration>,
 }
 
 #[derive(Debug, Default)]
@@ -77,6 +86,15 @@ impl Inflow {
         self.queue.is_empty()
     }
 
+    /// Whether the queued pieces should wait for those behind them.
+    fn is_gathering(&mut self, now: Duration, wake: &mut NextWake) -> bool {
+        let is_gathering = self.queue.len() < PIECES_GATHERED.get()
+            && self.queue.iter().all(|it| it.1.has_more_behind())
+            && !wake.is_due(*self.gathers_since.get_or_insert(now) + GATHERING_PATIENCE);
+        self.gathers_since.take_if(|_| !is_gathering);
+        is_gathering
+    }
+
     /// Whether the next piece lies past the end of this log.
     pub fn has_gap(&self, log: Option<&KeptFile>) -> bool {
         let length = log.and_then(|it| it.index.as_ref()).map_or(0, |it| it.length);
@@ -107,7 +125,7 @@ impl Replica {
         Ok(())
     }
 
-    pub(super) fn pump(&mut self, around: &mut Surroundings) {
+    pub(super) fn pump(&mut self, around: &mut Surroundings, wake: &mut NextWake) {
         let mut after = std::ops::Bound::Unbounded;
         while let Some((&file, inflow)) =
             self.inflows.range((after, std::ops::Bound::Unbounded)).next()
@@ -116,7 +134,10 @@ impl Replica {
             let Some(&(link, _)) = inflow.queue.front().filter(|_| !inflow.is_writing) else {
                 continue;
             };
-            if !self.launches[&link].may_append() || self.chore_locks(file) {
+            if !self.launches[&link].may_append()
+                || self.chore_locks(file)
+                || self.inflow(file).is_gathering(around.now, wake)
+            {
                 continue;
             }
             let limit = self.launches[&link].manifest.space();
@@ -210,6 +231,7 @@ impl Replica {
         around: &mut Surroundings,
     ) -> Result<(), LinkRefusal> {
         let is_held = self.files.get(file).is_some_and(KeptFile::is_sound);
+        let (mut pieces, start) = (Vec::new(), self.inflows[&file].draft_length().unwrap_or(0));
         while let Some((link, piece)) = self.inflows[&file].queue.front()
             && self.launches[link].may_append()
         {
@@ -217,9 +239,17 @@ impl Replica {
             let taken = TakenPiece::of(*link, piece);
             // What cannot be written is fetched from a peer, once the last piece has told its hash.
             let is_useful = !is_held && piece.offset <= offset && taken.end > offset;
-            if is_useful {
-                self.check_room(file, offset, space)?;
+            let room = if is_useful { self.check_room(file, offset, space) } else { Ok(()) };
+            // Whatever could not simply join this write waits for the next.
+            if let Some(before) = self.inflows[&file].writing.last()
+                && !(is_useful
+                    && room.is_ok()
+                    && (before.link, before.completes) == (taken.link, Completes::Nothing)
+                    && taken.end - start <= MAX_PIECE as u64)
+            {
+                break;
             }
+            room?;
             let inflow = self.inflow(file);
             let (_, piece) = inflow.queue.pop_front().expect("it has a piece");
             let is_last = !is_held && matches!(taken.completes, Completes::File(_));
@@ -233,13 +263,16 @@ impl Replica {
             if let Completes::File(hash) = taken.completes {
                 if draft.hasher.finalize() != hash.0 {
                     **draft = ArrivingDraft::default();
+                    inflow.writing.clear();
                     return Err(LinkRefusal::BadRequest);
                 }
                 draft.finished = Some(Listed { file, length: taken.end, hash });
             }
             inflow.writing.push(taken);
-            self.write(FileSlot::Arriving(file), file, offset, vec![bytes], around);
-            break;
+            pieces.push(bytes);
+        }
+        if !pieces.is_empty() {
+            self.write(FileSlot::Arriving(file), file, start, pieces, around);
         }
         Ok(())
     }

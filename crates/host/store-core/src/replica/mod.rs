@@ -283,7 +283,7 @@ impl Replica {
     fn serve(&mut self, around: &mut Surroundings, wake: &mut NextWake) {
         self.greet_owner(around);
         self.verify_head();
-        self.pump(around);
+        self.pump(around, wake);
         self.highest_write = self.highest_write.max(self.last_write());
         self.pay_owner(around, wake);
         self.is_whole = self.heads.digest().is_some_and(|head| self.files.whole(head).is_some());

@@ -8,6 +8,7 @@ mod known_issues;
 mod many_volumes;
 mod mending;
 mod pen;
+mod pieces;
 mod revoked;
 mod vacancy;
 mod world;

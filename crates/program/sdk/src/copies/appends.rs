@@ -18,12 +18,11 @@ use crate::disk::{DiskReply, Ends, FileKind, FileName, Lane};
 use crate::instance::StoresWord;
 use bytes::Bytes;
 use smallvec::SmallVec;
-use tallyguard_copies::{Completes, FilePiece, FromStore, MAX_PIECE};
+use tallyguard_copies::{Completes, FilePiece, FromStore};
 use tallyguard_layout::block::HEADER_LEN;
 use tallyguard_layout::{Clear, Inventory};
 use tallyguard_protocol::planted::{Bug, Size};
 
-const PIECE: Size = Size { usual: MAX_PIECE, shrunk: 500 };
 /// A link is dropped once it lacks this much of what two zones have. Its store then fetches from its peers.
 const MAX_LAG: Size = Size { usual: 4 << 20, shrunk: 4 << 10 };
 /// How long a finished file waits for a third store, so that its record can have three receipts.
@@ -31,7 +30,7 @@ const PATIENCE_TICKS: u8 = 4;
 
 #[derive(Default)]
 pub(super) struct AppendQuorums {
-    /// The pieces of the record that lacks two zones, and of each file that no such state lists yet. A new link is sent them all.
+    /// The appends of the record that lacks two zones, and of each file that no such state lists yet. A new link is sent them all.
     unsettled: Vec<(LinkUse, FilePiece)>,
     awaited: SmallVec<[AwaitedAppend; 1]>,
     /// No file waits for these.
@@ -39,6 +38,8 @@ pub(super) struct AppendQuorums {
     /// The last large file to be finished. A laggard that files it has caught up.
     last_file: Option<FileName>,
     pub writes_wait: bool,
+    /// Since the last tick, some store has got further with an awaited append than it had ever been.
+    has_moved: bool,
 }
 
 struct AwaitedAppend {
@@ -52,6 +53,8 @@ struct AwaitedAppend {
     is_ack_proof: bool,
     reply: DiskReply,
     confirmed: StoreSet,
+    /// The most that each store has taken of the file, on any link.
+    furthest: [u64; 6],
     ticks_without: u8,
     ticks_with_two_zones: u8,
 }
@@ -68,7 +71,7 @@ pub(super) struct NewAppend {
 
 impl AppendQuorums {
     pub fn submit(&mut self, append: NewAppend, links: &mut GroupLinks) {
-        let NewAppend { lane, file, mut offset, mut bytes, ends, reply } = append;
+        let NewAppend { lane, file, offset, bytes, ends, reply } = append;
         let purpose = match (file.kind, offset, ends) {
             (FileKind::Log, ..) | (FileKind::Checkpoint, 0, Ends::File(_)) => LinkUse::Main,
             _ => LinkUse::Bulk,
@@ -88,34 +91,27 @@ impl AppendQuorums {
             inventory: record.and_then(|clear| clear.inventory).map(Box::new),
             reply,
             confirmed,
+            furthest: [0; 6],
             ticks_without: 0,
             ticks_with_two_zones: 0,
         });
         if purpose == LinkUse::Bulk && ends != Ends::Nothing {
             self.last_file = Some(file);
         }
-        let holders = links.those(|member| member.is_holder);
-        loop {
-            let part = bytes.split_to(bytes.len().min(PIECE.get()));
-            let completes = match ends {
-                Ends::File(hash) if bytes.is_empty() => Completes::File(hash),
-                Ends::State(digest) if bytes.is_empty() => Completes::State(digest),
-                _ => Completes::Nothing,
-            };
-            let piece = FilePiece { file, offset, completes, acked: None, bytes: part };
-            offset += piece.bytes.len() as u64;
-            for store in holders.iter() {
-                match links.link(store, purpose) {
-                    Some(link) => links.with_queue(link, |queue| queue.push(piece.clone())),
-                    None => links.need(store, purpose),
-                }
-            }
-            self.unsettled.reserve_exact(usize::from(self.unsettled.capacity() == 0));
-            self.unsettled.push((purpose, piece));
-            if bytes.is_empty() {
-                return;
+        let completes = match ends {
+            Ends::File(hash) => Completes::File(hash),
+            Ends::State(digest) => Completes::State(digest),
+            Ends::Nothing => Completes::Nothing,
+        };
+        let piece = FilePiece { file, offset, completes, acked: None, bytes };
+        for store in links.those(|member| member.is_holder).iter() {
+            match links.link(store, purpose) {
+                Some(link) => links.with_queue(link, |queue| queue.push(piece.clone())),
+                None => links.need(store, purpose),
             }
         }
+        self.unsettled.reserve_exact(usize::from(self.unsettled.capacity() == 0));
+        self.unsettled.push((purpose, piece));
     }
 
     /// Sends all that is kept to a holder that has had none of it on this link.
@@ -139,6 +135,11 @@ impl AppendQuorums {
         match *message {
             FromStore::Taken { file, end } => {
                 links.with_queue(link, |queue| queue.note_taken(file, end));
+                for append in self.awaited.iter_mut().filter(|it| it.file == file) {
+                    let furthest = &mut append.furthest[link.store()];
+                    self.has_moved |= *furthest < end && end <= append.end;
+                    *furthest = end.max(*furthest);
+                }
             }
             FromStore::Filed { file, .. } if Some(file) == self.last_file => {
                 self.laggards.set(link.store, false);
@@ -153,6 +154,9 @@ impl AppendQuorums {
     }
 
     pub fn tick(&mut self, links: &mut GroupLinks) {
+        if std::mem::take(&mut self.has_moved) && !self.awaited.is_empty() {
+            links.outputs.push_back(CopiesOutput::Word(StoresWord::Taking));
+        }
         for append in &mut self.awaited {
             if links.span_two_zones(append.confirmed) {
                 append.ticks_with_two_zones += 1;

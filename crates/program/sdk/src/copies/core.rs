@@ -59,6 +59,15 @@ impl CopiesCore {
         self.links.outputs.pop_front()
     }
 
+    /// The next output, if that is a message for `link`.
+    pub(super) fn next_message_on(&mut self, link: StoreLinkId) -> Option<ToStore> {
+        match self.links.outputs.pop_front()? {
+            CopiesOutput::Send(to, message) if to == link => return Some(message),
+            other => self.links.outputs.push_front(other),
+        }
+        None
+    }
+
     /// See [`Disk::room`](crate::Disk::room).
     pub fn room(&self) -> u64 {
         self.space.room()
@@ -84,6 +93,7 @@ impl CopiesCore {
                         if matches!(ends, Ends::State(_)) {
                             presence.note_record(links);
                         }
+                        links.set_fit(presence.is_fit(links));
                         let bytes = bytes.into();
                         let append = NewAppend { lane, file, offset, bytes, ends, reply };
                         return self.appends.submit(append, links);
@@ -138,6 +148,7 @@ impl CopiesCore {
             (News::MeshIsSilent(is_silent), LaunchRole::Owning(presence)) => {
                 presence.mesh_is_silent = is_silent;
                 presence.beat(links);
+                links.set_fit(presence.is_fit(links));
             }
             (News::Ended, role) => {
                 if matches!(role, LaunchRole::Owning(_)) {
@@ -310,6 +321,9 @@ impl CopiesCore {
     }
 
     fn drive(&mut self) {
+        if let LaunchRole::Owning(presence) = &self.role {
+            self.links.set_fit(presence.is_fit(&self.links));
+        }
         if let LaunchRole::Booting(boot) = &mut self.role
             && let Some(search) = &mut boot.search
             && let Some(reply) = search.drive(&mut boot.files, &mut self.links)

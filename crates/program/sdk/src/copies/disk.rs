@@ -40,6 +40,11 @@ pub trait StoreNetwork: Send + Sync + 'static {
     /// Sends a message, or else later reports that the link is down. The disk bounds what is under way.
     fn send(&self, link: StoreLinkId, message: ToStore);
 
+    /// Sends several at once, which can save a system call for each.
+    fn send_all(&self, link: StoreLinkId, messages: &mut dyn Iterator<Item = ToStore>) {
+        messages.for_each(|message| self.send(link, message));
+    }
+
     /// Closes a link or gives up an attempt, after what has been sent if that costs no wait.
     fn hang_up(&self, link: StoreLinkId);
 
@@ -111,7 +116,10 @@ impl SharedCopies {
     fn carry_out(&self, state: &mut CopiesState) {
         while let Some(output) = state.core.next_output() {
             match output {
-                CopiesOutput::Send(link, message) => self.network.send(link, message),
+                CopiesOutput::Send(link, message) => {
+                    let more = std::iter::from_fn(|| state.core.next_message_on(link));
+                    self.network.send_all(link, &mut std::iter::once(message).chain(more));
+                }
                 CopiesOutput::Dial(link, machine) => {
                     if self.network.dial(link, machine).is_err() {
                         state.core.link_down(link);

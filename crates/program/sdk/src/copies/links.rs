@@ -1,11 +1,11 @@
 //! A launch's links to the stores of its group, and all that it asks of its driver.
 
-use super::send_queue::SendQueue;
+use super::send_queue::{OwnerWord, SendQueue};
 use crate::disk::{DiskResult, FileName, Lane};
 use crate::instance::StoresWord;
 use std::collections::VecDeque;
 use std::io;
-use tallyguard_copies::{FilePiece, LinkRefusal, MAX_READ_BYTES, MAX_READS, ToStore};
+use tallyguard_copies::{LinkRefusal, MAX_READ_BYTES, MAX_READS, ToStore};
 use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::group::ZoneIndex;
 use tallyguard_protocol::ids::{Digest, PublicKey, VolumeId};
@@ -139,6 +139,8 @@ pub(super) struct GroupLinks {
     pub members: Vec<GroupMember>,
     /// The owner's last write that the mesh has acked. Each append and beat carries it.
     pub acked: Option<Digest>,
+    /// The owner may beat between its pieces.
+    is_fit: bool,
     pub outputs: VecDeque<CopiesOutput>,
     next_read: u64,
 }
@@ -164,6 +166,7 @@ impl GroupLinks {
             volume: volume.id(),
             members,
             acked: None,
+            is_fit: false,
             outputs: VecDeque::new(),
             next_read: 0,
         };
@@ -315,6 +318,9 @@ impl GroupLinks {
         for store in self.all().iter() {
             for purpose in [LinkUse::Main, LinkUse::Bulk] {
                 let is_refused = self.member(store).refusal.is_some();
+                if self.link(store, purpose).is_some() {
+                    self.slot_mut(store, purpose).appends.tick();
+                }
                 match self.slot(store, purpose).map(|slot| slot.stage) {
                     Some(LinkStage::Down { ticks_left: ..=1 }) => self.dial(store, purpose),
                     Some(LinkStage::Down { ticks_left }) => {
@@ -349,11 +355,18 @@ impl GroupLinks {
     ) -> R {
         let queue = &mut self.members[usize::from(link.store)].slot_mut(link.purpose).appends;
         let result = change(queue);
-        while let Some(piece) = queue.next_to_send() {
-            let append = ToStore::Append(FilePiece { acked: self.acked, ..piece });
-            self.outputs.push_back(CopiesOutput::Send(link, append));
+        let owner = OwnerWord { acked: self.acked, is_fit: self.is_fit };
+        while let Some(message) = queue.next_to_send(link.purpose, owner) {
+            self.outputs.push_back(CopiesOutput::Send(link, message));
         }
         result
+    }
+
+    /// Says whether the owner may beat, and sends the pieces that have waited for that.
+    pub fn set_fit(&mut self, is_fit: bool) {
+        if is_fit != std::mem::replace(&mut self.is_fit, is_fit) {
+            self.each().into_iter().for_each(|link| self.with_queue(link, |_| {}));
+        }
     }
 
     /// Returns the read's id, unless the link has as many reads as a store allows.

@@ -35,13 +35,19 @@ impl OwnerPresence {
     }
 
     /// An owner that cannot write sends no beat, or it would keep out a standby that can.
+    pub fn is_fit(&self, links: &GroupLinks) -> bool {
+        Self::reaches_stores(links)
+            && (!self.mesh_is_silent || Bug::BeatsWithoutTheMesh.is_planted())
+    }
+
+    fn reaches_stores(links: &GroupLinks) -> bool {
+        links.span_two_zones(links.linked_holders()) || Bug::BeatsWithoutTwoZones.is_planted()
+    }
+
     pub fn beat(&self, links: &mut GroupLinks) {
-        let reaches_the_mesh = !self.mesh_is_silent || Bug::BeatsWithoutTheMesh.is_planted();
-        let reaches_stores =
-            links.span_two_zones(links.linked_holders()) || Bug::BeatsWithoutTwoZones.is_planted();
-        if reaches_stores {
+        if Self::reaches_stores(links) {
             let beat = ToStore::Beat { acked: links.acked };
-            links.tell(links.all(), if reaches_the_mesh { &beat } else { &ToStore::Waiting });
+            links.tell(links.all(), if self.is_fit(links) { &beat } else { &ToStore::Waiting });
         }
     }
 

@@ -1,8 +1,9 @@
 //! What an instance with copies does at its stores' word. That can prompt a request to the mesh, or
 //! end a launch that has not claimed, but never change the volume.
 
-use super::Instance;
 use super::group::group_is_replaced;
+use super::healing::Healing;
+use super::{Instance, Storage};
 
 /// What a [`CopiesCore`](crate::copies::CopiesCore) has to tell its instance, beside the ends of operations.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -16,6 +17,8 @@ pub enum StoresWord {
     Occupied,
     /// The files of a listing are still arriving, so its time does not count against the boot.
     Fetching,
+    /// Stores are still taking a long append, so its time does not count against a rewrite.
+    Taking,
     /// The volume may have a new owner or be destroyed, or the mesh may have begun to answer again.
     AskTheMesh,
     /// Stores in two zones say that the head names a later group than this launch's.
@@ -25,6 +28,9 @@ pub enum StoresWord {
 impl Instance {
     /// Takes a [`CopiesOutput::Word`](crate::copies::CopiesOutput::Word).
     pub fn hear_stores(&mut self, word: StoresWord) {
+        if let (StoresWord::Taking, Storage::Owning(owner)) = (word, &mut self.storage) {
+            return owner.healing.iter_mut().for_each(Healing::note_progress);
+        }
         self.with_bare(|bare| match (word, bare.claimant()) {
             (StoresWord::Vacant { epoch }, Some(claimant)) => claimant.promote(epoch),
             (StoresWord::Occupied, Some(claimant)) => claimant.withdraw_promotion(),

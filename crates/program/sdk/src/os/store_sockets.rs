@@ -91,9 +91,9 @@ impl StoreSockets {
         Ok(())
     }
 
-    pub fn send(&self, link: StoreLinkId, message: &ToStore) {
+    pub fn send(&self, link: StoreLinkId, messages: impl IntoIterator<Item = ToStore>) {
         if let Some(open) = self.slot(link.store()).open.as_mut().filter(|it| it.link == link) {
-            open.cipher.send(&message.encode());
+            messages.into_iter().for_each(|message| open.cipher.send(&message.encode()));
             open.flush();
         }
     }

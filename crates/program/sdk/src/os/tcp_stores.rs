@@ -45,7 +45,7 @@ struct BulkThread {
 
 enum BulkOrder {
     Dial(StoreLinkId, SocketAddr, StoreLink),
-    Send(StoreLinkId, ToStore),
+    Send(StoreLinkId, Vec<ToStore>),
     HangUp(StoreLinkId),
 }
 
@@ -113,9 +113,13 @@ impl StoreNetwork for TcpStores {
     }
 
     fn send(&self, link: StoreLinkId, message: ToStore) {
+        self.send_all(link, &mut std::iter::once(message));
+    }
+
+    fn send_all(&self, link: StoreLinkId, messages: &mut dyn Iterator<Item = ToStore>) {
         match link.purpose {
-            LinkUse::Main => self.main.send(link, &message),
-            LinkUse::Bulk => self.order(BulkOrder::Send(link, message)),
+            LinkUse::Main => self.main.send(link, messages),
+            LinkUse::Bulk => self.order(BulkOrder::Send(link, messages.collect())),
         }
     }
 
@@ -180,7 +184,7 @@ fn serve_bulk(
                     inbox.link_down(link);
                 }
             }
-            Ok(BulkOrder::Send(link, message)) => sockets.send(link, &message),
+            Ok(BulkOrder::Send(link, messages)) => sockets.send(link, messages),
             Ok(BulkOrder::HangUp(link)) => sockets.hang_up(link),
             Err(TryRecvError::Empty) => {
                 check_poll(poll.poll(&mut events, None));

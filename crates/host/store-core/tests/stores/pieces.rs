@@ -1,0 +1,34 @@
+//! What an owner's small pieces cost a store.
+
+use crate::world::*;
+use tallyguard_copies::{FromStore, SMALL_PIECE, ToStore};
+
+/// Each piece comes by itself, so a store that did not wait would write some 400 times.
+#[test]
+fn small_pieces_share_their_syncs() {
+    let mut world = World::new(3, 0);
+    let mut owner = world.filled();
+    owner.pen().piece_length = SMALL_PIECE.get();
+    let mut pieces = [owner.pen().checkpoint(3 << 20), owner.pen().record(3 << 20)].concat();
+    let (last, before) = (pieces.pop().unwrap(), world.fleet.shelf(0).changes());
+    for piece in pieces {
+        world.tell_all(&owner, ToStore::Append(piece));
+        world.wait(SECOND / 100);
+    }
+    world.commit(&mut owner, vec![last]);
+    assert!(world.mends(0, SECOND));
+    assert!(world.fleet.shelf(0).changes() - before <= 12);
+    assert_eq!(world.fleet.core(0).unwrap().totals().mended_bytes, 0);
+}
+
+#[test]
+fn a_small_piece_is_taken_though_the_next_is_slow_to_come() {
+    let mut world = World::new(3, 0);
+    let mut owner = world.filled();
+    owner.pen().piece_length = SMALL_PIECE.get();
+    let first = owner.pen().record(1 << 20).remove(0);
+    let (file, end) = (first.file, first.offset + first.bytes.len() as u64);
+    world.tell_all(&owner, ToStore::Append(first));
+    world.wait(2 * SECOND);
+    assert_eq!(world.last_words(&owner), vec![Some(FromStore::Taken { file, end }); 3]);
+}
