@@ -176,6 +176,7 @@ pub enum Bug {
     NewerKeyOutranksTheGroup,
     OlderKeyLowersTheGroup,
     StoreBelievesNames,
+    StoreBelievesATouchedLog,
     StoreLearnsOnlyFourGroups,
     RevokedStoreCounts,
     BeatsOutrankALaterGroup,

@@ -17,6 +17,7 @@ mod memory_shelf;
 mod pass;
 mod peers;
 mod replica;
+mod room;
 mod shelf;
 mod store;
 mod surroundings;

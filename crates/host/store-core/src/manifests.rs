@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::group::{GroupId, SignedGroup};
-use tallyguard_protocol::ids::PublicKey;
+use tallyguard_protocol::ids::{Hash, PublicKey};
 use tallyguard_protocol::manifest::SignedManifest;
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::wire::Format;
@@ -131,14 +131,15 @@ impl KnownManifests {
         self.manifests.len() < count
     }
 
-    /// Whether the latest group's homes span two zones of every group, so that an honest store is among them
-    /// even if a leaked key has signed that group.
-    pub fn trusts_the_homes(&self) -> bool {
+    /// Whether an honest store is among the latest group's homes, even if a leaked key has signed that group. That
+    /// is so if the host's own plan has the group, or if they span two zones of every group.
+    pub fn trusts_the_homes(&self, planned: &[Hash]) -> bool {
         let homes = self.latest().homes();
         let zones = |it: &Arc<CopiedVolume>| {
             BTreeSet::from_iter(homes.iter().filter_map(|home| it.group().zone_of(*home)))
         };
-        self.manifests.iter().all(|it| zones(it).len() >= 2)
+        planned.contains(&self.latest().group_id().hash)
+            || self.manifests.iter().all(|it| zones(it).len() >= 2)
     }
 
     pub fn space(&self) -> u64 {

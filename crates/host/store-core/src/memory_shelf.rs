@@ -27,6 +27,7 @@ struct MemoryDirectory {
     hashed: BTreeSet<FileName>,
     proofs: BTreeMap<FileName, Vec<u8>>,
     is_unreadable: bool,
+    touched: BTreeSet<FileName>,
 }
 
 impl MemoryShelf {
@@ -86,6 +87,11 @@ impl MemoryShelf {
         {
             bytes[at as usize] ^= 0xff;
         }
+    }
+
+    /// Moves a log's change time, which the next write to it notices.
+    pub fn touch(&self, volume: VolumeId, log: FileName) {
+        self.contents().volumes.entry(volume).or_default().touched.insert(log);
     }
 
     /// What the volume's files that have names hold.
@@ -239,7 +245,14 @@ impl MemoryDirectory {
             VolumeOp::NoteDamaged(file) => _ = self.hashed.remove(file),
             VolumeOp::Erase => unreachable!("the shelf erases a directory"),
         }
-        Ok(ShelfReply::Done)
+        Ok(match *op {
+            VolumeOp::Write { slot: FileSlot::Named(log), .. } | VolumeOp::Splice(log, ..)
+                if self.touched.remove(&log) =>
+            {
+                ShelfReply::Touched(log)
+            }
+            _ => ShelfReply::Done,
+        })
     }
 
     fn write(&mut self, slot: FileSlot, offset: u64, pieces: &[Bytes]) -> io::Result<()> {

@@ -51,6 +51,7 @@ pub enum VolumeOp {
     },
     /// Writes and syncs. It fails if the file is shorter than `offset`. At offset 0 it empties a draft, or
     /// creates a log if there is none and syncs the directory. It may put zeros after a log's end.
+    /// It fails for a log that is [foreign](FileStanding::Foreign), and answers `Touched` for one that is touched.
     Write {
         /// The file.
         slot: FileSlot,
@@ -107,6 +108,8 @@ pub enum ShelfReply {
     },
     /// What was read.
     Bytes(Bytes),
+    /// In place of `Done`, for a write to this log, whose change time has moved since the shelf last saw it.
+    Touched(FileName),
     /// The operation has no result.
     Done,
 }

@@ -3,6 +3,7 @@
 use crate::fitness::Fitness;
 use crate::interface::JobPurpose;
 use crate::peers::PeerStores;
+use crate::room::RoomSearch;
 use crate::turns::ChoreTurns;
 use crate::{CoreSettings, JobTicket, LinkNumber, ShelfJob, ShelfOp, StoreOutput, StoreTotals};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -23,11 +24,12 @@ pub(crate) struct Surroundings {
     pub totals: StoreTotals,
     /// The sum of the quotas of the volumes that the store keeps.
     pub reserved: u64,
+    pub room_search: RoomSearch,
     /// How many volumes the store knows.
     pub volumes: usize,
     /// A manifest with a lower serial may be a retired key's.
     pub signer_serial: u32,
-    /// The hashes of the groups that such a manifest may name.
+    /// The hashes of the groups that the operator has planned. Such a manifest may name only these.
     pub planned_groups: Vec<Hash>,
     /// For each group that the plan has replaced, the zones that have other machines since.
     pub changed_zones: BTreeMap<Hash, [bool; COPIES]>,
@@ -64,6 +66,7 @@ impl Surroundings {
             fitness: Fitness::default(),
             totals: StoreTotals::default(),
             reserved: 0,
+            room_search: RoomSearch::default(),
             volumes: 0,
             signer_serial: 0,
             planned_groups: Vec::new(),

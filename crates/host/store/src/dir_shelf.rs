@@ -62,11 +62,14 @@ struct ChangeMark {
 }
 
 impl ChangeMark {
-    fn compare(&mut self, found: &Metadata) {
+    fn compare(&mut self, file: FileName, found: &Metadata) {
         if let Some(before) = self.stamp {
             let standing = match standing_since(before, found) {
                 // A restore in place moves only the change time too, but leaves nothing that explains it.
-                FileStanding::Touched if self.attributes == attributes_of(found) => {
+                // A touched log is read again before it takes more, so it needs no such guess.
+                FileStanding::Touched
+                    if file.is_segment() && self.attributes == attributes_of(found) =>
+                {
                     FileStanding::Foreign
                 }
                 standing => standing,
@@ -236,11 +239,13 @@ impl Shelf for DirShelf {
                 return opened()?.read(file, offset, length, is_cold).map(ShelfReply::Bytes);
             }
             VolumeOp::Label(label) => opened()?.label(label)?,
-            VolumeOp::Write { slot, offset, pieces } => opened()?.append(*slot, *offset, pieces)?,
+            VolumeOp::Write { slot, offset, pieces } => {
+                return opened()?.append(*slot, *offset, pieces);
+            }
             VolumeOp::Name(draft, file) => opened()?.name(*draft, *file)?,
             VolumeOp::NoteSound(file) => opened()?.note_check(*file, true)?,
             VolumeOp::NoteDamaged(file) => opened()?.note_check(*file, false)?,
-            VolumeOp::Splice(log, offset) => opened()?.splice(*log, *offset)?,
+            VolumeOp::Splice(log, offset) => return opened()?.splice(*log, *offset),
             VolumeOp::KeepProof(log) => opened()?.keep_proof(*log)?,
             VolumeOp::Remove(slots) => opened()?.remove(slots)?,
             VolumeOp::Erase => self.erase(*volume)?,
@@ -327,7 +332,7 @@ impl VolumeShelf {
                 Err(error) => return Err(error),
             };
             let standing = marks.get_mut(&file).map_or(FileStanding::Untouched, |mark| {
-                mark.compare(&found);
+                mark.compare(file, &found);
                 std::mem::take(&mut mark.standing)
             });
             files.push(ShelvedFile { file, length: found.len(), standing });
@@ -350,7 +355,7 @@ impl VolumeShelf {
         Ok(bytes.into())
     }
 
-    fn append(&self, slot: FileSlot, offset: u64, pieces: &[Bytes]) -> io::Result<()> {
+    fn append(&self, slot: FileSlot, offset: u64, pieces: &[Bytes]) -> io::Result<ShelfReply> {
         let bytes = if let [piece] = pieces { piece.clone() } else { pieces.concat().into() };
         let end = offset + bytes.len() as u64;
         self.write(slot, offset, |file, length| {
@@ -373,7 +378,7 @@ impl VolumeShelf {
         slot: FileSlot,
         offset: u64,
         write: impl FnOnce(&File, u64) -> io::Result<()>,
-    ) -> io::Result<()> {
+    ) -> io::Result<ShelfReply> {
         let (name, log) =
             (name_of(slot), if let FileSlot::Named(log) = slot { Some(log) } else { None });
         let directory =
@@ -394,23 +399,27 @@ impl VolumeShelf {
             let why = format!("the file {:?} has been cut short", self.dir.path().join(name));
             return Err(io::Error::new(ErrorKind::NotFound, why));
         }
+        let mut reply = ShelfReply::Done;
         if let Some(log) = log {
             let mut marks = lock(&self.marks);
             let mark = marks.entry(log).or_default();
-            mark.compare(&found);
+            mark.compare(log, &found);
             // The store could not vouch for what lies before these bytes.
-            if mark.standing != FileStanding::Untouched {
+            if mark.standing > FileStanding::Touched {
                 return Err(io::Error::other(format!(
                     "{:?} has changed",
                     self.dir.path().join(name)
                 )));
+            }
+            if std::mem::take(&mut mark.standing) == FileStanding::Touched {
+                reply = ShelfReply::Touched(log);
             }
             mark.stamp = None;
         }
         write(&file, found.len())?;
         log.map_or(Ok(()), |log| self.mark(log, &file))?;
         file.sync_data()?;
-        directory.map_or(Ok(()), |it| it.sync())
+        directory.map_or(Ok(()), |it| it.sync()).and(Ok(reply))
     }
 
     /// Call it only once true bytes are ready to take the name.
@@ -449,16 +458,16 @@ impl VolumeShelf {
         self.dir.rename(&draft, CHECKED)
     }
 
-    fn splice(&self, log: FileName, offset: u64) -> io::Result<()> {
+    fn splice(&self, log: FileName, offset: u64) -> io::Result<ShelfReply> {
         let draft = self.dir.open(&name_of(FileSlot::Fetched))?;
-        self.write(FileSlot::Named(log), offset, |mut file, _| {
+        let reply = self.write(FileSlot::Named(log), offset, |mut file, _| {
             file.seek(SeekFrom::Start(offset))?;
             while io::copy(&mut (&draft).take(SPLICE_PIECE), &mut file)? == SPLICE_PIECE {
                 file.sync_data()?;
             }
             Ok(())
         })?;
-        self.remove(&[FileSlot::Fetched])
+        self.remove(&[FileSlot::Fetched]).and(Ok(reply))
     }
 
     fn keep_proof(&self, log: FileName) -> io::Result<()> {

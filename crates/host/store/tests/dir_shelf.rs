@@ -232,11 +232,21 @@ fn whatever_stands_in_a_files_place_is_set_aside() {
 }
 
 #[test]
-#[should_panic = "it counts as a failed disk"]
-fn known_issue_a_log_whose_mode_has_changed_takes_an_append() {
-    let root = tempfile::tempdir().unwrap();
-    let ((shelf, _), log) = (OpenShelf::at(root.path()), path(root.path(), LOG));
-    shelf.write(FileSlot::Named(LOG), 0).unwrap();
-    until_it_shows(&log, || set_mode(&log, 0o600));
-    shelf.write(FileSlot::Named(LOG), 5).expect("it counts as a failed disk");
+fn a_log_with_a_new_mode_or_link_takes_an_append_and_is_said_to_be_touched_once() {
+    let changes: [fn(&Path); 3] = [
+        |log| set_mode(log, 0o600),
+        |log| set_mode(log, fs::metadata(log).unwrap().mode()),
+        |log| {
+            let link = log.with_extension("backup");
+            fs::hard_link(log, &link).and_then(|()| fs::remove_file(link)).unwrap();
+        },
+    ];
+    for change in changes {
+        let root = tempfile::tempdir().unwrap();
+        let ((shelf, _), log) = (OpenShelf::at(root.path()), path(root.path(), LOG));
+        shelf.write(FileSlot::Named(LOG), 0).unwrap();
+        until_it_shows(&log, || change(&log));
+        let replies = [5, 10].map(|offset| shelf.write(FileSlot::Named(LOG), offset).unwrap());
+        assert_eq!(replies, [ShelfReply::Touched(LOG), ShelfReply::Done]);
+    }
 }

@@ -359,7 +359,11 @@ impl Replica {
             _ => unreachable!("no other chore reads the disk"),
         }
         match self.end_chore(around) {
-            Some(VolumeChore::Scan { log, index, .. }) => self.scanned(log, index),
+            Some(VolumeChore::Scan { log, index, .. }) => {
+                if let Some(index) = self.judge_scan(log, index, around) {
+                    self.scanned(log, index);
+                }
+            }
             Some(VolumeChore::Check { listed, check, doubt }) => {
                 self.checked(listed, check.finish().is_ok(), doubt, around)
             }

@@ -93,7 +93,9 @@ impl Replica {
 
     fn poll_homes(&self, head: Digest, around: &mut Surroundings) -> HomesPoll {
         let (id, volume, homes) = (around.number(), self.id, self.manifests.latest().homes());
-        if self.manifests.trusts_the_homes() && homes.iter().all(|it| around.peers.is_up(*it)) {
+        if self.manifests.trusts_the_homes(&around.planned_groups)
+            && homes.iter().all(|it| around.peers.is_up(*it))
+        {
             homes
                 .iter()
                 .for_each(|home| around.tell_peer(*home, ToStore::AskCover { id, volume, head }));
@@ -113,14 +115,14 @@ impl Replica {
         })
     }
 
-    pub fn covered(&mut self, home: PublicKey, id: u64, cover: Cover) {
+    pub fn covered(&mut self, home: PublicKey, id: u64, cover: Cover, around: &Surroundings) {
         // An owner that cannot reach a home would only call this spare again.
         let is_reached = cover.has_owner || !self.launches.values().any(|it| it.is_owner());
         if let DepartureStage::Probing(poll) | DepartureStage::Confirming(poll) =
             &mut self.departure.stage
             && poll.id == id
             && is_reached
-            && self.manifests.trusts_the_homes()
+            && self.manifests.trusts_the_homes(&around.planned_groups)
             && cover.group.hash == self.manifests.latest().group_id().hash
         {
             poll.silent.retain(|it| *it != home);

@@ -104,6 +104,12 @@ impl LogIndex {
         Some(Needs { log: Some(log), inventory: record.inventory.clone() })
     }
 
+    /// Whether both have the same last record, and so the same bytes up to its end.
+    pub fn ends_like(&self, other: &Self) -> bool {
+        let last = self.records.back().zip(other.records.back());
+        self.sealed == other.sealed && last.is_none_or(|(one, other)| one.digest == other.digest)
+    }
+
     /// Forgets the records before this counter.
     pub fn forget_before(&mut self, counter: u64) {
         let count = self.records.partition_point(|it| counter_of(it.digest) < counter);

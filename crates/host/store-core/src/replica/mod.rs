@@ -12,10 +12,12 @@ mod launches;
 mod leaving;
 mod log_index;
 mod looks;
+mod pins;
 mod proofs;
 mod scrub;
 mod seconds;
 mod sweep;
+mod touches;
 mod trial;
 mod vacancy;
 
@@ -47,6 +49,7 @@ use tallyguard_protocol::head_reader::ReadHead;
 use tallyguard_protocol::ids::{Digest, PublicKey, VolumeId};
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::Record;
+use touches::TouchedLogs;
 use trial::VolumeTrial;
 use vacancy::OwnerSigns;
 
@@ -71,6 +74,7 @@ pub(crate) struct Replica {
     /// When the disk last failed, and how long the store then waited to open the directory again.
     failure: Option<(Duration, Duration)>,
     files: Holdings,
+    touched: TouchedLogs,
     heads: HeadWatch,
     proofs: LossProofs,
     /// What the last head whose record the store had needs, and that head's epoch.
@@ -132,6 +136,7 @@ impl Replica {
             jobs: 0,
             failure: None,
             files: Holdings::default(),
+            touched: TouchedLogs::new(),
             heads: HeadWatch::default(),
             proofs: LossProofs::default(),
             verified: None,
@@ -221,10 +226,17 @@ impl Replica {
     fn reserve(&mut self, space: u64, around: &mut Surroundings) -> Result<(), LinkRefusal> {
         let more = space.saturating_sub(self.reserved.unwrap_or(0));
         if more > 0 && around.reserved.saturating_add(more) > around.settings.capacity {
+            around.room_search.note_refusal(around.volumes, around.now);
             return Err(LinkRefusal::NoRoom);
         }
         (around.reserved, self.reserved) = (around.reserved + more, Some(space));
         Ok(())
+    }
+
+    pub fn read_head_if_it_takes_room(&mut self) {
+        if self.reserved.is_some() {
+            self.heads.want_any(self.manifests.latest());
+        }
     }
 
     /// A copy that is on the disk already is kept, whatever the room.
@@ -282,6 +294,7 @@ impl Replica {
 
     fn serve(&mut self, around: &mut Surroundings, wake: &mut NextWake) {
         self.greet_owner(around);
+        self.reread_touched_logs();
         self.verify_head();
         self.pump(around, wake);
         self.highest_write = self.highest_write.max(self.last_write());
@@ -346,6 +359,7 @@ impl Replica {
             fetch.abandon(around);
         }
         self.inflows.clear();
+        self.touched.clear();
         (self.files, self.verified, self.mending, self.proofs) = Default::default();
         (self.is_whole, self.whole_at) = (false, None);
     }
@@ -368,6 +382,9 @@ impl Replica {
         around: &mut Surroundings,
     ) {
         self.jobs -= 1;
+        if let Ok(ShelfReply::Touched(log)) = result {
+            self.note_touch(log);
+        }
         match (task, result) {
             (DiskTask::Serve { link, id, length, .. }, Ok(ShelfReply::Bytes(bytes))) => {
                 around.answer(link, length, FromStore::Bytes { id, bytes });

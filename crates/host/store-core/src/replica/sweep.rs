@@ -43,6 +43,7 @@ impl Replica {
         for caller in self.launches.values_mut() {
             caller.pin.take_if(|pin| wake.is_due(pin.1));
         }
+        self.drop_pins_that_lack_room();
         if self.is_removing {
             return;
         }

@@ -179,6 +179,8 @@ impl StoreCore {
                 self.errands.want(Errand::PeersChanged);
             } else if std::mem::take(&mut self.around.doubts_the_disk) {
                 self.errands.want(Errand::Look);
+            } else if self.around.room_search.begins() {
+                self.errands.want(Errand::FindRoom);
             } else if !self.run_an_errand() {
                 return;
             }
@@ -378,8 +380,8 @@ impl StoreCore {
             FromStore::Covered { id, volume, cover: Some(cover) }
                 if !self.around.is_revoked(machine) =>
             {
-                self.with(volume, |it, _| match id & SECONDING {
-                    0 => it.covered(machine, id, cover),
+                self.with(volume, |it, around| match id & SECONDING {
+                    0 => it.covered(machine, id, cover, around),
                     _ => it.seconded(machine, id),
                 });
             }

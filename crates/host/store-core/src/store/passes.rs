@@ -19,6 +19,8 @@ pub(super) enum Errand {
     PeersChanged,
     /// One volume has lost files, so others may have too.
     Look,
+    /// Some volumes may have been retired.
+    FindRoom,
     Revocations,
     /// Each volume names its peers, and the store then hangs up on all others.
     KeepPeers,
@@ -27,7 +29,7 @@ pub(super) enum Errand {
 impl Errand {
     fn volumes_a_second(self) -> u32 {
         match self {
-            Self::Look => WITH_IO,
+            Self::Look | Self::FindRoom => WITH_IO,
             Self::Start | Self::PeersChanged | Self::Revocations | Self::KeepPeers => IN_MEMORY,
         }
     }
@@ -37,6 +39,7 @@ impl Errand {
             Self::Start => {}
             Self::PeersChanged => volume.peers_changed(),
             Self::Look => volume.look_soon(),
+            Self::FindRoom => volume.read_head_if_it_takes_room(),
             Self::Revocations => volume.refuse_revoked_launches(around),
             Self::KeepPeers => {
                 let own = around.settings.machine;

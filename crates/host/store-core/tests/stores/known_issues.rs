@@ -2,26 +2,15 @@
 
 use crate::world::*;
 use tallyguard_copies::{FromStore, ToStore};
-use tallyguard_protocol::record::{VolumeState, WINDOW};
+use tallyguard_protocol::record::WINDOW;
 use tallyguard_protocol::store_link::LinkPeer;
-use tallyguard_store_core::StorePeriods;
 
 const MIB: usize = 1 << 20;
-
-/// Commits a segment that replaces all others.
-fn rewrite(world: &mut World, owner: &mut TestLaunch, bytes: usize) {
-    let pen = owner.pen();
-    pen.piece_length = MIB;
-    let pieces = [pen.segment(bytes, true), pen.record(10)];
-    world.commit(owner, pieces.concat());
-    world.beat(owner);
-    world.wait(SECOND / 4);
-}
 
 /// An idle volume of 8 MiB, which store 2 has lost and is about to fetch.
 fn lose_a_large_copy(world: &mut World) {
     let mut owner = world.filled();
-    rewrite(world, &mut owner, 8 * MIB);
+    world.rewrite(&mut owner, 8 * MIB);
     world.end(owner);
     world.kill(2);
     world.sabotage(2).wipe();
@@ -41,51 +30,6 @@ fn known_issue_a_store_names_no_owner_whose_beats_have_long_stopped() {
         panic!()
     };
     assert_eq!(status.unwrap().owner, None, "a dead program is said to run");
-}
-
-#[test]
-#[should_panic = "the pins have passed the space"]
-fn known_issue_launches_that_never_claim_take_no_volume_past_its_space() {
-    let mut world = World::new(3, 0);
-    let mut owner = world.filled();
-    for _ in 0..5 {
-        let mut boot = world.launch();
-        world.redial(&mut boot, &[ToStore::Ask { head: world.head() }]);
-        rewrite(&mut world, &mut owner, 6 * MIB);
-        let bytes = world.fleet.shelf(0).bytes();
-        assert!(bytes <= SPACE + SPACE / 8 + MIB as u64, "the pins have passed the space: {bytes}");
-    }
-}
-
-#[test]
-#[should_panic = "the retired volume keeps its room"]
-fn known_issue_a_new_volume_gets_the_room_of_one_that_was_just_retired() {
-    let mut world = World::with_settings(3, 0, SPACE, StorePeriods::default());
-    let owner = world.filled();
-    world.end(owner);
-    world.wait(300 * SECOND);
-    world.mesh = VolumeState::Destroyed;
-    let is_admitted = (0..10).any(|_| {
-        let launch = world.manifest("new", 0, SPACE);
-        let link = world.connect(0, LinkPeer::Program(launch.into())).unwrap();
-        world.wait(SECOND);
-        world.is_open(link)
-    });
-    assert!(is_admitted, "the retired volume keeps its room");
-}
-
-#[test]
-#[should_panic = "the first drained host keeps its copy"]
-fn known_issue_a_drained_host_deletes_its_copy_though_a_second_drain_soon_follows() {
-    let mut world = World::new(5, 0);
-    for (hosts, number) in [[0, 1, 2], [3, 1, 2], [3, 4, 2]].into_iter().zip(1..) {
-        world.group = (hosts.into(), number);
-        let owner = world.filled();
-        world.end(owner);
-    }
-    world.wait(20 * PERIODS.look);
-    assert_eq!(world.fleet.shelf(1).bytes(), 0);
-    assert_eq!(world.fleet.shelf(0).bytes(), 0, "the first drained host keeps its copy");
 }
 
 #[test]

@@ -10,5 +10,7 @@ mod mending;
 mod pen;
 mod pieces;
 mod revoked;
+mod room;
+mod touches;
 mod vacancy;
 mod world;

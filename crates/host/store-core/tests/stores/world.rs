@@ -479,6 +479,16 @@ impl World {
         owner
     }
 
+    /// Commits a segment that replaces all others.
+    pub fn rewrite(&mut self, owner: &mut TestLaunch, bytes: usize) {
+        let pen = owner.pen();
+        pen.piece_length = 1 << 20;
+        let pieces = [pen.segment(bytes, true), pen.record(10)];
+        self.commit(owner, pieces.concat());
+        self.beat(owner);
+        self.wait(SECOND / 4);
+    }
+
     pub fn end(&mut self, mut launch: TestLaunch) {
         (0..self.stores).for_each(|store| self.hang_up(&mut launch, store));
     }
