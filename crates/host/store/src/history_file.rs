@@ -2,8 +2,9 @@
 //!
 //! The file says when the directory was begun, and then has each change. A thread appends those, so no link waits.
 //!
-//! Only two things show that a directory is the one that gave the store's receipts: the very file that the store last
-//! wrote, or a history that an orderly stop has closed by renaming it. Any other directory counts as a new disk.
+//! Only two things show that a directory is the one that gave the store's receipts: the very files that the store last
+//! wrote, with nothing copied over them, or a copy of a history that an orderly stop has closed by renaming it. Any
+//! other directory counts as a new disk.
 
 use crate::dir_shelf::LABEL;
 use crate::history::VolumeHistory;
@@ -28,6 +29,9 @@ const HISTORY: &str = ".history";
 /// Its name while the store is stopped.
 const CLOSED: &str = ".stopped";
 const DRAFT: &str = ".history.draft";
+/// The store writes it once. No copy can set its time of change, so that shows any backup which is written over the
+/// directory. It is not hidden, since a backup may be restored with a `*`.
+const SEAL: &str = "seal";
 const FORMAT: Format = Format::new("store history", 1);
 const MAX_LENGTH: u64 = 256 << 20;
 /// A killed store loses nothing that has been appended, so syncs can be rare.
@@ -38,7 +42,7 @@ const SPARE_ENTRIES: usize = 1024;
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 enum HistoryEntry {
     /// The first.
-    Directory { kept_since: u64, file: FileIdentity },
+    Directory { kept_since: u64, file: FileIdentity, seal: ChangeTime },
     /// None once the volume has been erased.
     Volume(VolumeId, Option<VolumeHistory>),
 }
@@ -48,6 +52,21 @@ type FileIdentity = (u64, Option<SystemTime>);
 
 fn identity_of(file: &File) -> io::Result<FileIdentity> {
     file.metadata().map(|it| (it.ino(), it.created().ok()))
+}
+
+type ChangeTime = (i64, i64);
+
+fn change_time_of_the_seal(dir: &Dir) -> io::Result<ChangeTime> {
+    dir.open(SEAL)?.metadata().map(|it| (it.ctime(), it.ctime_nsec()))
+}
+
+/// Keeps a seal that is there, so that a crash leaves the old history in force.
+fn make_the_seal(dir: &Dir) -> io::Result<ChangeTime> {
+    if dir.open_if_regular(SEAL)?.is_none() {
+        dir.create(SEAL)?.write_all(b"If this file changes, the store counts as a new disk.\n")?;
+    }
+    dir.open(SEAL)?.sync_all()?;
+    change_time_of_the_seal(dir)
 }
 
 /// A write gives a file's two times one value. A restore in place puts the old time of writing back.
@@ -99,6 +118,14 @@ impl HistoryEntry {
     }
 }
 
+struct SavedHistory {
+    /// It is open only for reading, since a disk cannot be remounted read-only while any file is open for writing.
+    file: File,
+    /// How many more entries it should take.
+    room: usize,
+    seal: ChangeTime,
+}
+
 #[derive(Debug, Clone)]
 struct Histories {
     kept_since: u64,
@@ -121,11 +148,16 @@ impl Histories {
         let mut bytes = Vec::new();
         (&file).take(MAX_LENGTH).read_to_end(&mut bytes)?;
         let mut entries = HistoryEntry::all_in(&bytes);
-        let Some(HistoryEntry::Directory { kept_since, file: identity }) = entries.next() else {
+        let Some(HistoryEntry::Directory { kept_since, file: identity, seal }) = entries.next()
+        else {
             return Err(io::Error::other("its history is damaged"));
         };
-        if name == HISTORY && !(identity == identity_of(&file)? && is_as_written(&file)?) {
+        let is_in_place = identity == identity_of(&file)?;
+        if name == HISTORY && !(is_in_place && is_as_written(&file)?) {
             return Err(io::Error::other("it was copied from a store that had not been stopped"));
+        }
+        if is_in_place && change_time_of_the_seal(dir)? != seal {
+            return Err(io::Error::other("its files were changed while the store was down"));
         }
         let mut histories = Self { kept_since, volumes: HashMap::new() };
         entries.for_each(|entry| histories.apply(entry));
@@ -142,14 +174,15 @@ impl Histories {
         }
     }
 
-    /// Returns the new file, and how many more entries it should take. That is open only for reading, since a disk
-    /// cannot be remounted read-only while any file is open for writing.
-    fn write(&self, dir: &Dir) -> io::Result<(File, usize)> {
-        let directory = dir.prepare_sync()?;
+    fn write(&self, dir: &Dir) -> io::Result<SavedHistory> {
+        let (directory, seal) = (dir.prepare_sync()?, make_the_seal(dir)?);
         dir.remove_if_present(DRAFT)?;
         let (mut file, mut bytes) = (dir.create(DRAFT)?, Vec::new());
-        let first =
-            HistoryEntry::Directory { kept_since: self.kept_since, file: identity_of(&file)? };
+        let first = HistoryEntry::Directory {
+            kept_since: self.kept_since,
+            file: identity_of(&file)?,
+            seal,
+        };
         let volumes = self.volumes.iter().map(|(id, it)| HistoryEntry::Volume(*id, Some(*it)));
         [first].into_iter().chain(volumes).for_each(|entry| entry.append_to(&mut bytes));
         file.write_all(&bytes)?;
@@ -157,11 +190,15 @@ impl Histories {
         rename_to_history(dir, DRAFT)?;
         dir.remove_if_present(CLOSED)?;
         directory.sync()?;
-        Ok((dir.open(HISTORY)?, self.volumes.len() + SPARE_ENTRIES))
+        Ok(SavedHistory {
+            file: dir.open(HISTORY)?,
+            room: self.volumes.len() + SPARE_ENTRIES,
+            seal,
+        })
     }
 
     /// Runs until the store ends. It writes the whole file again if that fails, is removed or changed, or has grown long.
-    fn keep_saving(mut self, dir: &Dir, mut open: Option<(File, usize)>, changes: &HistoryChanges) {
+    fn keep_saving(mut self, dir: &Dir, mut open: Option<SavedHistory>, changes: &HistoryChanges) {
         loop {
             let (sync_at, mut is_synced) = (Instant::now() + SYNC_INTERVAL, true);
             while let Some(wait) = sync_at.checked_duration_since(Instant::now()) {
@@ -174,14 +211,14 @@ impl Histories {
                 let mut bytes = Vec::new();
                 entry.append_to(&mut bytes);
                 is_synced = false;
-                open = open.and_then(|(file, room)| {
-                    append(dir, &bytes).ok().map(|()| (file, room.saturating_sub(1)))
-                });
+                open = open.filter(|_| append(dir, &bytes).is_ok());
+                open.iter_mut().for_each(|it| it.room = it.room.saturating_sub(1));
             }
-            let is_saved = |(file, room): &(File, usize)| {
+            let is_saved = |SavedHistory { file, room, seal }: &SavedHistory| {
                 let is_linked = file.metadata().is_ok_and(|it| it.nlink() > 0);
                 let is_own = is_linked && is_as_written(file).unwrap_or(false);
-                *room > 0 && is_own && (is_synced || file.sync_data().is_ok())
+                let is_sealed = change_time_of_the_seal(dir).is_ok_and(|it| it == *seal);
+                *room > 0 && is_own && is_sealed && (is_synced || file.sync_data().is_ok())
             };
             open = open.filter(is_saved).or_else(|| self.write(dir).ok());
         }
@@ -314,8 +351,8 @@ mod tests {
     #[test]
     fn the_file_that_stays_open_cannot_be_written() {
         let scratch = tempfile::tempdir().unwrap();
-        let (mut file, _) =
-            Histories::begun_now().write(&Dir::at(scratch.path()).unwrap()).unwrap();
+        let mut file =
+            Histories::begun_now().write(&Dir::at(scratch.path()).unwrap()).unwrap().file;
         assert!(file.write_all(b"0").is_err() && file.sync_data().is_ok());
     }
 
@@ -354,12 +391,24 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the backup passes for the store's own files")]
-    fn known_issue_a_backup_is_a_new_disk_though_a_plain_cp_restores_it_over_a_killed_store() {
-        let scratch = tempfile::tempdir().unwrap();
-        used(scratch.path());
-        let path = scratch.path().join(HISTORY);
-        fs::write(&path, fs::read(&path).unwrap()).unwrap();
-        assert!(read(scratch.path()).is_err(), "the backup passes for the store's own files");
+    fn a_backup_is_a_new_disk_however_cp_restores_it_over_a_killed_or_a_stopped_store() {
+        let restores = ["-r ../backup/.", "-a ../backup/.", "-r ../backup/*", "-a ../backup/*"];
+        for (restore, is_stopped) in restores.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+            let scratch = tempfile::tempdir().unwrap();
+            let path = scratch.path().join("store");
+            let cp = |words: &str| {
+                let mut sh = std::process::Command::new("sh");
+                sh.current_dir(&path).arg("-c").arg(format!("sleep 0.02 && cp {words}"));
+                assert!(sh.status().unwrap().success());
+            };
+            used(&path);
+            cp("-a . ../backup");
+            if is_stopped {
+                close_history(&path).unwrap();
+            }
+            assert_eq!(read(&path).unwrap(), 5);
+            cp(&format!("{restore} ."));
+            assert!(read(&path).is_err(), "`cp {restore}` passes for the store's own files");
+        }
     }
 }

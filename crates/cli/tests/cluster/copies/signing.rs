@@ -181,7 +181,7 @@ fn a_retired_volume_gives_its_space_back_and_its_stores_delete_it() {
         host.data_dir
             .read_dir()
             .unwrap()
-            .all(|it| it.unwrap().file_name() == ".history")
+            .all(|it| matches!(it.unwrap().file_name().to_str(), Some(".history" | "seal")))
             .then_some(())
     });
 }
