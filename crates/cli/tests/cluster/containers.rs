@@ -95,13 +95,14 @@ fn nor_once_the_machine_has_mounted_another_disk_there() {
 }
 
 #[test]
-#[should_panic(expected = "was acked in the old directory")]
-fn known_issue_a_second_launch_in_one_container_notices_a_replaced_directory() {
-    let Some((_dev, mesh)) = mesh_with_sockets() else {
-        panic!("untried, so it may be that a write was acked in the old directory");
-    };
+fn a_second_launch_in_one_container_notices_a_replaced_directory() {
+    let Some((_dev, mesh)) = mesh_with_sockets() else { return };
+    if kernel_is_before_6_8() {
+        return eprintln!("SKIPPED a test of a second launch: mounts have no unique ids here");
+    }
     let script = r#"mkdir -p disk inside && mount --bind disk inside &&
-        "$@" < /dev/null > /dev/null && cp -r disk copy && mv disk old && mv copy disk && exec "$@""#;
+        "$@" < /dev/null > /dev/null && "$@" < /dev/null > /dev/null &&
+        cp -r disk copy && mv disk old && mv copy disk && exec "$@""#;
     let mut command = container();
     command.current_dir(mesh.scratch("")).args(["sh", "-c", script, "sh", BINARY, "run", "kv"]);
     command.args([
@@ -111,10 +112,14 @@ fn known_issue_a_second_launch_in_one_container_notices_a_replaced_directory() {
         "--platform-dir=sockets",
         "--mesh",
     ]);
-    let mut kv = Program::of(Process::spawn(command.arg(&mesh.dir)));
-    let is_acked = kv.boot["ok"] == true
-        && kv.call(json!({"op": "put", "key": "a", "value": ""}))["ok"] == true;
-    assert!(!is_acked, "a write was acked in the old directory");
+    let third = Program::of(Process::spawn(command.arg(&mesh.dir)));
+    assert!(third.boot.to_string().contains("restart the container"), "{}", third.boot);
+    Program::of(kv_in_a_container(&mesh, &["--platform-dir=sockets"])).booted().put("a", "acked");
+}
+
+fn kernel_is_before_6_8() -> bool {
+    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    release.split(['.', '-']).take(2).map(|it| it.parse::<u32>().unwrap()).lt([6, 8])
 }
 
 #[test]

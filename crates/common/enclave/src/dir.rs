@@ -136,6 +136,11 @@ impl Dir {
         Ok(self)
     }
 
+    /// Whether this process can follow the directory's path.
+    pub(crate) fn is_reachable(dir: BorrowedFd) -> io::Result<bool> {
+        Ok(Self::new(dir.try_clone_to_owned()?)?.0.reachable)
+    }
+
     /// Refuses `O_PATH`, with which a host can name a directory that it has no right to open.
     pub fn check_handed(handed: BorrowedFd) -> io::Result<()> {
         if rustix::fs::fcntl_getfl(handed)?.contains(OFlags::PATH) {

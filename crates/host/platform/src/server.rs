@@ -20,7 +20,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_enclave::stand_in::{Handover, HostsMounts, Shielded, shield_memory};
-use tallyguard_enclave::{Dir, channel};
+use tallyguard_enclave::{Dir, KnownMounts, channel};
 use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::ids::PublicKey;
 use tallyguard_protocol::keys::Secret;
@@ -44,6 +44,7 @@ pub struct Server {
     machine: Machine,
     images: Images,
     further_files: Images,
+    mounts: KnownMounts,
 }
 
 /// A launch that has passed every check.
@@ -52,6 +53,7 @@ struct Approved {
     image: Arc<File>,
     further: Vec<Arc<File>>,
     handover: Handover,
+    mounts: Option<[File; 2]>,
 }
 
 impl Server {
@@ -75,6 +77,7 @@ impl Server {
             machine: secrets.into_machine(),
             images: Images::executable(),
             further_files: Images::readable(),
+            mounts: KnownMounts::default(),
         })
     }
 
@@ -185,6 +188,11 @@ impl Server {
         if is_limited {
             sandbox::check_hides(&self.secrets_path, Some(dir))?;
         }
+        let mounts = other_mounts(&place.host);
+        if mounts.as_ref().map_or(Ok(false), |tables| self.mounts.has_moved(dir, tables))? {
+            let why = "the machine has moved or replaced the directory; restart the container";
+            return Err(LaunchError::Io(why.into()));
+        }
         let manifest = credentials.identity().manifest;
         let admit = |(signed, offered)| self.admit_further(signed, offered, place);
         let file_names = manifest.files().iter().map(|file| file.name.clone()).collect();
@@ -199,6 +207,7 @@ impl Server {
                 file_names,
             },
             handover: Handover { credentials, settings },
+            mounts,
         })
     }
 
@@ -234,13 +243,12 @@ impl Approved {
             stderr.as_fd(),
         ];
         shim.start(&self.job, files, &self.further)?;
-        let mounts = other_mounts(&host);
         drop((host, its_end, stdout, stderr));
         let (Shielded, []) = channel::receive(&enclave)?;
         shim.announce_handover()?;
         channel::send(&enclave, &self.handover, &[dir.as_fd(), stdin.as_fd()])?;
         // An enclave that does not need it may have hung up by now.
-        mounts.inspect(|[hosts, own]| {
+        self.mounts.inspect(|[hosts, own]| {
             _ = channel::send(&enclave, &HostsMounts, &[hosts.as_fd(), own.as_fd()])
         });
         Ok(())
