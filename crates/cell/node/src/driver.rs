@@ -231,7 +231,8 @@ impl CoreLoop {
             Output::StoreRecords(update) => self.disk.store_records(update),
             Output::Task(task) => self.start_task(task),
             Output::ForgetPredecessors => {
-                self.disk.forget_predecessors(self.node.sources_of_a_partial_plan())
+                let read = self.node.sources_of_a_partial_plan();
+                self.disk.forget_predecessors(self.node.recovered_from(), read)
             }
             Output::ForgetLaunches { except } => self.disk.forget_launches(except),
             Output::Events { events, reported_here } => {

@@ -2,7 +2,7 @@
 
 use super::{Node, NodeStage};
 use std::collections::BTreeSet;
-use tallyguard_protocol::ids::{MemberId, VolumeId};
+use tallyguard_protocol::ids::{CellId, MemberId, VolumeId};
 use tallyguard_protocol::record::VolumeState;
 
 impl<T> Node<T> {
@@ -21,6 +21,11 @@ impl<T> Node<T> {
     /// The term and index of the last entry that it has applied.
     pub fn last_applied(&self) -> (u64, u64) {
         self.stage.cell().map_or((0, 0), |(_, state)| (state.term, state.index))
+    }
+
+    /// The identity whose logs made this one.
+    pub fn recovered_from(&self) -> Option<CellId> {
+        Some(self.stage.cell()?.0.body.recovery.as_ref()?.from)
     }
 
     /// The members whose logs made this identity, if its plan did without some voter's log.

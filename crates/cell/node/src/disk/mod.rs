@@ -28,7 +28,7 @@ use tallyguard_enclave::Dir;
 use tallyguard_node_core::{LogRecord, Node, RecordUpdate, Retention};
 use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::disk::DiskFault;
-use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::ids::{CellId, MemberId};
 use tallyguard_protocol::parking::Parked;
 use tallyguard_protocol::token::Credentials;
 
@@ -237,11 +237,13 @@ impl NodeDisk {
     }
 
     /// Another identity may yet need its logs for a recovery of its own, so those stay. So does a log that
-    /// a partial plan has not `read`, which is the only evidence of any writes that the plan lost.
-    pub fn forget_predecessors(&self, read: Option<Vec<MemberId>>) {
+    /// a partial plan has not `read`, which is the only evidence of any writes that the plan lost. The plan
+    /// was made `from` one identity, and says nothing of the logs that an earlier plan may have lacked.
+    pub fn forget_predecessors(&self, from: Option<CellId>, read: Option<Vec<MemberId>>) {
         let (cell, me) = (self.cell(), self.member);
         self.ask(Chore::Delete(Box::new(move |file| {
-            let is_unread = read.as_ref().is_some_and(|read| !read.contains(&file.member));
+            let is_unread = read.as_ref().is_some_and(|read| !read.contains(&file.member))
+                || from.is_some_and(|from| cell.is_past_the_successor_of(file.cell, from));
             cell.continues(file.cell) && file.member != me && !(is_unread && file.cell != cell)
         })));
         tell_host(JOINED);

@@ -8,7 +8,7 @@ use tallyguard_control::home;
 use tallyguard_enclave::Dir;
 use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::founding::LaterIdentity;
-use tallyguard_protocol::ids::{MemberId, Route};
+use tallyguard_protocol::ids::{CellId, MemberId, Route};
 
 /// A launch's hop is in the high bits of its files' numbers.
 pub(super) const HOP_SHIFT: u32 = 44;
@@ -44,9 +44,13 @@ pub struct LogFileName {
     pub number: u64,
 }
 
+fn prefix_of(id: CellId) -> u64 {
+    u64::from_be_bytes(*id.0.first_chunk().expect("an id has 32 bytes"))
+}
+
 impl CellLabel {
     pub fn new(certificate: &CellCertificate) -> Self {
-        let id = u64::from_be_bytes(*certificate.id().0.first_chunk().expect("an id has 32 bytes"));
+        let id = prefix_of(certificate.id());
         Self { route: certificate.lineage.route(), generation: certificate.generation, id }
     }
 
@@ -54,6 +58,11 @@ impl CellLabel {
     pub fn after(self, old: Self) -> Option<LaterIdentity> {
         let later = LaterIdentity { generation: self.generation, id_prefix: self.id };
         (self != old && self.continues(old)).then_some(later)
+    }
+
+    /// Whether an earlier recovery replaced `old`, given that this identity was made `from` that one.
+    pub fn is_past_the_successor_of(self, old: Self, from: CellId) -> bool {
+        old.id != prefix_of(from) && self.generation.saturating_sub(old.generation) > 1
     }
 
     /// Whether `other` is this identity, or one that a recovery has since replaced.

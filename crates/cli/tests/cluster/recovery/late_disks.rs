@@ -323,8 +323,7 @@ fn the_node_of_a_disk_that_stayed_away_keeps_its_log_as_evidence() {
 }
 
 #[test]
-#[should_panic = "the evidence is gone"]
-fn known_issue_a_log_that_no_plan_has_read_outlasts_the_next_recovery() {
+fn a_log_that_no_plan_has_read_outlasts_the_next_recovery() {
     let (mesh, _, aside) = with_a_disk_aside();
     let unread = checkpoints(&aside);
     open_without_the_writes(&mesh);
