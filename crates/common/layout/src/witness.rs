@@ -40,6 +40,19 @@ impl Witness {
         self.note_sealed(counter_of(from));
     }
 
+    /// Takes a log that has nothing but a header, which holds `from`. No write rests on the claim that it follows, so
+    /// the loss of that claim is no cause for alarm.
+    pub fn note_empty_log(&mut self, log: FileName, from: Digest) {
+        let acked_counter = self.acked_counter;
+        self.note_file(log, from);
+        self.acked_counter = acked_counter;
+    }
+
+    /// Whether it would notice the loss of the write that made `state`.
+    pub fn proves(&self, state: Digest) -> bool {
+        self.acked_write >= counter_of(state)
+    }
+
     /// Takes write `counter`, which was sealed after write `acked` had been acked.
     pub fn note_write(&mut self, counter: u64, acked: u64) {
         self.acked_write = self.acked_write.max(acked);

@@ -82,6 +82,14 @@ pub enum DiskOp {
     /// Begins a healing, or another attempt at one. Nothing that follows rests on the files so far, so they
     /// are no longer checked. No other operation is outstanding.
     StartAfresh,
+    /// Makes a log that has only its header, and syncs it. No state rests on it, so the disk need not watch it,
+    /// and a failure ends nothing. A volume with copies never asks for it.
+    LeaveProof {
+        /// No other launch can use its name.
+        log: FileName,
+        /// It names the last ack.
+        header: Vec<u8>,
+    },
     /// Writes the whole of a segment again, and syncs it. It must leave a file that has these bytes readable
     /// throughout. A volume with copies never asks for it.
     Mend {

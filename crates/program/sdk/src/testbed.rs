@@ -62,6 +62,7 @@ impl Files {
             DiskOp::Append { file, bytes, .. } => {
                 self.0.entry(file).and_modify(|held| held.extend(bytes));
             }
+            DiskOp::LeaveProof { log, header } => drop(self.0.insert(log, header)),
             DiskOp::Mend { segment, bytes } => drop(self.0.insert(segment.file, bytes)),
             DiskOp::Remove(files) => self.0.retain(|file, _| !files.contains(file)),
             DiskOp::Trim { file, length } => {

@@ -206,6 +206,10 @@ impl Directory {
                 self.write(file, offset as usize, bytes);
                 owed = Owed::Append { file, end, created: offset == 0 };
             }
+            DiskOp::LeaveProof { log, header } => {
+                owed = Owed::Append { file: log, end: header.len(), created: true };
+                self.write(log, 0, header);
+            }
             // The same bytes go over the old ones, so no power cut leaves it worse than it was.
             DiskOp::Mend { segment, bytes } => {
                 let whole =

@@ -48,9 +48,11 @@ pub struct Slowed {
 impl Disk for Slowed {
     fn submit(&self, op: DiskOp, done: Completion) {
         let access = match op {
-            DiskOp::Append { .. } | DiskOp::Mend { .. } | DiskOp::Sync(_) | DiskOp::Repair => {
-                Access::Sync
-            }
+            DiskOp::Append { .. }
+            | DiskOp::Mend { .. }
+            | DiskOp::LeaveProof { .. }
+            | DiskOp::Sync(_)
+            | DiskOp::Repair => Access::Sync,
             DiskOp::Read { .. } | DiskOp::Check { .. } | DiskOp::CheckSegments { .. } => {
                 Access::Read
             }

@@ -35,13 +35,24 @@ pub(super) struct DraftProgress {
     kept: Vec<(Range<u64>, StateFile)>,
 }
 
+/// The claim's counter is no write's. Until there is one, it is an earlier launch's ack that may lack proof.
+fn last_write(acked: u64, epoch: u64, inherited: Option<u64>) -> u64 {
+    if acked > epoch { acked } else { inherited.unwrap_or(0) }
+}
+
 impl Owner {
     pub(super) fn new(files: Arc<StateFiles>, inherited: Option<u64>, epoch: u64) -> Self {
         files.repair();
         let weak = Arc::downgrade(&files);
-        files
-            .driver
-            .when_idle(move |acked| weak.upgrade().iter().for_each(|it| it.prove_ack(acked)));
+        files.driver.when_idle(move |acked| {
+            weak.upgrade().iter().for_each(|it| it.prove_ack(last_write(acked, epoch, inherited)));
+        });
+        if inherited > Some(files.proved_ack()) {
+            _ = files.driver.with_bare(|bare| {
+                bare.ownership.put_off_the_proof();
+                Ok(())
+            });
+        }
         let progress = DraftProgress { drafted: epoch, ..DraftProgress::default() };
         let _presence = files.neighbours.post(NoticeTopic::Owner { epoch }, 0).into();
         Self { files, progress: Arc::new(Mutex::new(progress)), epoch, inherited, _presence }
@@ -130,8 +141,7 @@ impl Owner {
         let closed = self.files.driver.call(CallKind::Close).wait();
         self.remove_retired();
         let acked = self.files.driver.with_bare(|bare| Ok(bare.ownership.acked()));
-        // The claim's counter is no write's.
-        acked.into_iter().filter(|it| *it > self.epoch).for_each(|it| self.files.prove_ack(it));
+        _ = acked.map(|it| self.files.prove_ack(last_write(it, self.epoch, self.inherited)));
         closed.map(drop)
     }
 

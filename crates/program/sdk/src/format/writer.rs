@@ -74,6 +74,11 @@ impl RecordWriter {
         Self { file, cipher, chain: LogChain::new(keys.volume, file), header, length: 0 }
     }
 
+    /// All of a log that gets no record.
+    pub fn into_header(self) -> Vec<u8> {
+        self.header
+    }
+
     /// Seals the record that follows `tip`, and moves that on to the record's digest. The list of
     /// `runs` goes only with an inventory.
     pub fn append(

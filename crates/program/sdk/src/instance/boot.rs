@@ -45,6 +45,8 @@ pub(super) struct DiskCheck {
     pub findings: Findings,
     /// Whether the disk wants to write the state's files afresh.
     pub is_doubted: bool,
+    /// Whether the files would show it if the mesh lost the head's write.
+    pub is_proved: bool,
     /// The group that the launch is to record, and what its manifest says.
     pub group: Option<GroupId>,
     signed_group: Option<SignedGroup>,
@@ -81,6 +83,7 @@ impl DiskCheck {
             loaded: Loaded::default(),
             findings: Findings::default(),
             is_doubted: false,
+            is_proved: false,
             group: group.map(|it| it.id),
             signed_group: group,
             options,
@@ -169,6 +172,7 @@ impl DiskCheck {
             }
             (CheckStage::Syncing, reply) => {
                 self.is_doubted = reply == DiskReply::Doubted;
+                self.is_proved = claimant.witness.proves(self.head.digest);
                 claimant.claim();
                 return Ok(None);
             }

@@ -37,6 +37,8 @@ enum Task {
     NewLog(FileName),
     Record,
     AckProof,
+    /// This log, which proves the last ack of an earlier launch.
+    InheritedProof(FileName),
     Piece,
     SpillPiece,
     /// Checking an acked spill's segments, before the files that they replace are removed.
@@ -161,7 +163,7 @@ impl Log {
             backlog_bytes: 0,
             tip: claimed.digest,
             writer: None,
-            proofs: AckProofs::default(),
+            proofs: AckProofs::inheriting(group.is_none() && !boot.is_proved),
             listed: loaded.sources.iter().map(Source::listed).collect(),
             short_log,
             files,
@@ -572,7 +574,7 @@ impl Log {
                 layers.rest_the_upkeep();
                 false
             }
-            (task, _) => !matches!(task, Some(Task::Repairing)),
+            (task, _) => !matches!(task, Some(Task::Repairing | Task::InheritedProof(_))),
         }
     }
 
@@ -617,6 +619,11 @@ impl Log {
                 Ok(!self.may_be_shared)
             }
             (Some(Task::Record), _) => Ok(true),
+            // The first record's log proves as much.
+            (Some(Task::InheritedProof(log)), _) => {
+                self.dead.push(log);
+                Ok(false)
+            }
             (Some(Task::Piece), _) => {
                 self.checkpoint.iter_mut().for_each(|checkpoint| checkpoint.piece_synced());
                 Ok(false)

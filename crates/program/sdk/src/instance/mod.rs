@@ -492,13 +492,12 @@ impl Instance {
 
     /// Opens the store once the boot has succeeded, and wipes it once the instance has ended.
     fn follow_phase(&mut self) {
-        if let (Storage::Booting(_), Some(record)) = (&self.storage, &self.bare.booted)
+        if let (Storage::Booting(_), Some(record)) = (&self.storage, self.bare.booted)
             && let Storage::Booting(boot) = std::mem::replace(&mut self.storage, Storage::None)
         {
             let usage = boot.loaded.store.most_usage();
             self.found = (usage.keys, usage.bytes);
-            let out = &mut self.bare.outputs;
-            let store = ServingStore::new(*boot, record, out);
+            let store = ServingStore::new(*boot, &record, &mut self.bare);
             self.storage = Storage::Owning(Box::new(store));
         }
         if self.ended().is_some() {

@@ -1,12 +1,12 @@
 //! A key-value volume whose claim is won. It seals and syncs a write, and only then advances to it.
 
+use super::Output;
 use super::bare::BareInstance;
 use super::boot::DiskCheck;
 use super::healing::{Healing, HealingCause};
 use super::log::Log;
 use super::ownership::Course;
 use super::rivals::{RivalSearch, SearchStep};
-use super::{Output, Outputs};
 use crate::Error;
 use crate::changes::Changes;
 use crate::disk::{DiskOp, DiskReply, DiskResult, Lane, is_shortage};
@@ -27,10 +27,13 @@ pub(super) struct ServingStore {
 }
 
 impl ServingStore {
-    pub fn new(mut boot: DiskCheck, claimed: &Record, out: &mut Outputs) -> Self {
+    pub fn new(mut boot: DiskCheck, claimed: &Record, bare: &mut BareInstance) -> Self {
         let mut log = Log::new(&mut boot, claimed);
         if boot.is_doubted {
-            log.repair(out);
+            log.repair(&mut bare.outputs);
+        }
+        if log.owes_an_inherited_proof() {
+            bare.ownership.put_off_the_proof();
         }
         let has_copies = boot.group.is_some();
         Self { log, store: boot.loaded.store, healing: None, has_copies, rivals: None }

@@ -142,6 +142,11 @@ impl Ownership {
         (self.watermarks.acked, self.busy_ticks) = (counter_of(digest), IDLE_TICKS);
     }
 
+    /// It counts as idle only a second from now, since a write may come that needs no proof before it.
+    pub fn put_off_the_proof(&mut self) {
+        self.busy_ticks = IDLE_TICKS;
+    }
+
     /// Whether the storage should now prove the last ack, if it does not already.
     pub fn wants_proof(&self) -> bool {
         match self.course {

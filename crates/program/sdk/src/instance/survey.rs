@@ -6,7 +6,7 @@ use crate::disk::{DiskOp, FileKind, FileName};
 use crate::format::Keys;
 use crate::format::reader::Reader;
 use crate::{Error, Refusal};
-use tallyguard_layout::block::{WHOLE_HEADER_PROOF_LEN, has_whole_header};
+use tallyguard_layout::block::{HEADER_LEN, WHOLE_HEADER_PROOF_LEN, has_whole_header};
 use tallyguard_layout::{Damage, Witness};
 
 #[derive(Default)]
@@ -100,6 +100,10 @@ impl FileSurvey {
 
     fn take_header(&mut self, keys: &Keys, file: FileName, start: &[u8]) {
         match Reader::open(keys, file, start) {
+            Ok(Some((_, from))) if file.kind == FileKind::Log && start.len() == HEADER_LEN => {
+                self.findings.own.push(file);
+                self.findings.witness.note_empty_log(file, from);
+            }
             Ok(Some((reader, from))) => {
                 self.findings.own.push(file);
                 self.findings.witness.note_file(file, from);

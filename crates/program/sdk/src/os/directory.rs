@@ -150,6 +150,7 @@ impl Directory {
                 return self.append_and_check(file, offset, &bytes);
             }
             DiskOp::Sync(files) => return self.sync(files),
+            DiskOp::LeaveProof { log, header } => self.leave_proof(log, &header),
             DiskOp::Repair => self.settle_inherited()?,
             DiskOp::Trim { file, length } => {
                 // It opens the file by its name, so damage can make it fail in any way.
@@ -464,6 +465,20 @@ impl Directory {
         }
         growing.content.add(bytes);
         self.needed().note_append(name, &growing.file, growing.content.finish())
+    }
+
+    /// A launch that only reads must also work on a disk that is full or read-only.
+    fn leave_proof(&self, log: FileName, header: &[u8]) {
+        let name = log.to_string();
+        let left = self.dir.prepare_sync().and_then(|directory| {
+            let mut file = self.dir.create(&name)?;
+            let written = io::Write::write_all(&mut file, header).and_then(|()| file.sync_data());
+            written.inspect_err(|_| drop(self.dir.remove(&name)))?;
+            directory.sync()
+        });
+        if let Err(error) = left {
+            tell_host(format_args!("cannot leave proof of an earlier launch's last ack: {error}"));
+        }
     }
 
     /// Whether less is free than one `part` of the room that is kept for deletions.

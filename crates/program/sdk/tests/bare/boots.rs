@@ -396,6 +396,27 @@ fn an_owner_that_closes_or_idles_leaves_one_proof_of_its_last_ack() {
 }
 
 #[test]
+fn a_later_launch_that_only_reads_proves_an_ack_that_had_no_proof() {
+    for closes in [true, false] {
+        let site = Site::new();
+        let (dir, (first, _)) = (site.dir("disk"), site.open("disk").unwrap());
+        save(&first, "live").unwrap();
+        let before = site.mesh.cell().volumes.clone();
+        let acked = save(&first, "deleted").unwrap();
+        first.close().unwrap();
+        fs::remove_file(await_proof(&dir, acked)).unwrap();
+
+        let (reader, _) = site.open("disk").unwrap();
+        if closes {
+            reader.close().unwrap();
+        }
+        await_proof(&dir, acked);
+        site.mesh.cell().volumes = before;
+        assert_eq!(site.open("disk").unwrap_err().code(), Code::MeshBehind);
+    }
+}
+
+#[test]
 fn volumes_in_one_directory_remove_only_their_own_files() {
     let site = Site::new();
     let (other, _) = site.mesh.boot_bare("other", &site.dir("disk")).unwrap().open(load).unwrap();

@@ -87,17 +87,49 @@ fn an_owner_that_idles_or_closes_proves_its_last_ack_and_makes_no_copy_stale() {
 }
 
 #[test]
-#[should_panic = "the lost write went unnoticed"]
-fn known_issue_a_later_launch_proves_the_last_ack_of_an_owner_that_left_no_proof() {
-    let mut rig = Rig::new(0);
-    rig.options.checkpoint_after = 1 << 20;
-    let (owner, before_last) = owner_after_two_writes(&mut rig);
-    rig.kill(owner);
-    rig.boot(0).unwrap();
-    rig.rest();
-    let files = rig.files(0);
-    let verdict = judged(&mut rig, before_last, &files);
-    assert_eq!(verdict, Err(Code::MeshBehind), "the lost write went unnoticed");
+fn a_later_launch_proves_the_last_ack_of_an_owner_that_left_no_proof() {
+    for closes in [false, true] {
+        let mut rig = Rig::new(0);
+        rig.options.checkpoint_after = 1 << 20;
+        let (owner, before_last) = owner_after_two_writes(&mut rig);
+        let (last, copy) = (rig.head(), rig.files(0));
+        rig.kill(owner);
+        for _ in 0..2 {
+            let reader = rig.boot(0).unwrap();
+            if closes {
+                rig.instance(reader).close().unwrap();
+                rig.settle();
+            }
+            rig.rest();
+        }
+        rig.cut_power(0);
+        let (head, files) = (rig.head(), rig.files(0));
+        assert_eq!(files.0.len(), copy.0.len() + 1);
+        let verdict = judged(&mut rig, before_last, &files);
+        assert_eq!(verdict, Err(Code::MeshBehind), "the lost write went unnoticed");
+        // A recovery that loses only the readers' claims has lost no write.
+        for (head, files) in [(last, &files), (head, &files), (head, &copy)] {
+            assert_eq!(judged(&mut rig, head, files), Ok(content(&[("key", "deleted")])));
+        }
+    }
+}
+
+#[test]
+fn that_proof_goes_with_the_next_write_and_a_launch_that_writes_at_once_leaves_none() {
+    let files_after = |rests: bool| {
+        let mut rig = Rig::new(0);
+        rig.options.checkpoint_after = 1 << 20;
+        let (owner, _) = owner_after_two_writes(&mut rig);
+        rig.kill(owner);
+        let (before, next) = (rig.files(0).0.len(), rig.boot(0).unwrap());
+        if rests {
+            rig.rest();
+        }
+        assert_eq!(rig.files(0).0.len(), before + usize::from(rests));
+        rig.put(next, "key", "later").unwrap();
+        Vec::from_iter(rig.files(0).0.into_keys())
+    };
+    assert_eq!(files_after(true), files_after(false));
 }
 
 #[test]

@@ -3,10 +3,14 @@
 //! Only a later record can name an ack. So an owner that idles or closes appends an *ack proof*, which is a record
 //! with no entries and no inventory. It takes a counter, but no advance names it, so a copy that was taken just after
 //! the ack still boots. The next write follows it in the chain.
+//!
+//! An owner that is killed leaves none. With one copy, the next launch that idles or closes before it writes makes up
+//! for that, with a log that has only a header. Stores remember each ack that they read instead.
 
 use super::{Log, Task};
-use crate::disk::Lane;
+use crate::disk::{DiskOp, FileKind, FileName, Lane};
 use crate::format::file::Block;
+use crate::format::writer::RecordWriter;
 use crate::instance::Outputs;
 use crate::instance::ownership::Ownership;
 use tallyguard_layout::{Clear, Listed, counter_of};
@@ -18,18 +22,27 @@ pub(super) struct AckProofs {
     proved: u64,
     /// The log up to its last write, while only proofs follow that.
     last_write: Option<Listed>,
+    /// No file proves the ack of the state that the boot found.
+    owes_inherited: bool,
 }
 
 impl AckProofs {
+    pub fn inheriting(owes_inherited: bool) -> Self {
+        Self { owes_inherited, ..Self::default() }
+    }
+
     /// A record of writes has been sealed, which names `acked`.
     pub fn note_record(&mut self, acked: u64) {
-        *self = Self { proved: acked, last_write: None };
+        *self = Self { proved: acked, ..Self::default() };
     }
 }
 
 impl Log {
     /// Appends a proof if no record names the last ack. Any write that waits must be one that will get no record.
     pub fn prove_the_ack(&mut self, ownership: &Ownership, out: &mut Outputs) {
+        if self.proofs.owes_inherited && self.main.is_none() && self.backlog.is_empty() {
+            return self.prove_the_inherited_ack(out);
+        }
         let (acked, counter) = (ownership.acked(), counter_of(self.tip) + 1);
         let is_needed = acked > self.proofs.proved.max(self.epoch);
         // An advance is about to name a tip that is synced.
@@ -42,6 +55,18 @@ impl Log {
         let append = writer.append(&mut self.tip, &clear, Block::for_record(0), &[]);
         self.budget.stored_bytes += Clear::ACK_PROOF_LEN;
         self.submit(Lane::Main, Task::AckProof, append, out);
+    }
+
+    pub fn owes_an_inherited_proof(&self) -> bool {
+        self.proofs.owes_inherited
+    }
+
+    /// No write has a claim's counter, so the log's name is free, and the gap before it says that its start was acked.
+    fn prove_the_inherited_ack(&mut self, out: &mut Outputs) {
+        self.proofs.owes_inherited = false;
+        let log = FileName { counter: self.epoch, kind: FileKind::Log };
+        let header = RecordWriter::create(&self.keys, log, self.tip).into_header();
+        self.submit(Lane::Main, Task::InheritedProof(log), DiskOp::LeaveProof { log, header }, out);
     }
 
     pub fn is_proving(&self) -> bool {

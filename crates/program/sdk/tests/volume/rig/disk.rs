@@ -45,6 +45,7 @@ impl CachedDisk {
                 self.lost_from.retain(|lost, _| lost != file || *offset > 0);
                 self.sync(&[*file], *offset == 0);
             }
+            DiskOp::LeaveProof { log, .. } => self.sync(&[*log], true),
             DiskOp::Mend { segment, .. } => self.sync(&[segment.file], true),
             DiskOp::Repair => self.write_afresh()?,
             DiskOp::Sync(files) => {
