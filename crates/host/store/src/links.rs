@@ -1,6 +1,6 @@
 //! The store's TCP connections, and what bounds those that anyone can make.
 
-use crate::shares::{LinkLoad, beyond_their_share};
+use crate::shares::{LINKS_OWN_ROOM, LinkLoad, MachineShares};
 use mio::net::TcpStream;
 use mio::{Registry, Token};
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
@@ -13,6 +13,8 @@ use tallyguard_io::Socket;
 use tallyguard_protocol::ids::PublicKey;
 use tallyguard_protocol::store_link::{LinkPeer, StoreLink};
 
+/// What one link may bring in a turn, before the others have theirs.
+pub(crate) const READ_SIZE: usize = 256 << 10;
 /// Callers that are not attested, or not yet. There is room for all of a store's programs to dial at once.
 const MAX_STRANGERS: usize = 4096;
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
@@ -35,6 +37,10 @@ pub(crate) struct TcpStoreLink {
     pub life: Arc<()>,
     /// A visitor that waits for its turn.
     is_in_line: bool,
+    /// Whether any byte has come, and any has gone, since the last look for stalls.
+    pub has_read: bool,
+    has_written: bool,
+    still_since: Option<Duration>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -51,19 +57,31 @@ pub(crate) enum FarEnd {
 
 impl TcpStoreLink {
     fn new(socket: Socket, link: StoreLink, end: FarEnd, deadline: Option<Duration>) -> Self {
-        Self { socket, link: Some(link), end, deadline, life: Arc::default(), is_in_line: false }
+        let (life, is_in_line, has_read, has_written, still_since) = Default::default();
+        let link = Some(link);
+        Self { socket, link, end, deadline, life, is_in_line, has_read, has_written, still_since }
     }
 
     /// None unless the far end is attested.
-    fn load(&self, token: Token) -> Option<LinkLoad> {
-        let link = self.link.as_ref()?;
-        let (machine, is_from_a_store) = match link.peer()? {
-            LinkPeer::Store(store) => (store.machine, self.end == FarEnd::Attested),
-            LinkPeer::Program(program) => (program.machine, false),
-            LinkPeer::Visitor => return None,
-        };
-        let buffered = self.socket.unsent.len() + link.buffered();
-        Some(LinkLoad { token, machine, is_from_a_store, buffered })
+    pub fn machine(&self) -> Option<PublicKey> {
+        match self.link.as_ref()?.peer()? {
+            LinkPeer::Store(store) => Some(store.machine),
+            LinkPeer::Program(program) => Some(program.machine),
+            LinkPeer::Visitor => None,
+        }
+    }
+
+    fn load(&mut self, token: Token, is_held_back: bool, now: Duration) -> Option<LinkLoad> {
+        let (machine, link) = (self.machine()?, self.link.as_ref()?);
+        let is_from_a_store =
+            self.end == FarEnd::Attested && matches!(link.peer(), Some(LinkPeer::Store(_)));
+        let (unsent, arrived) = (self.socket.unsent.len(), link.buffered());
+        let is_still = unsent > 0 && !self.has_written
+            || arrived > 0 && !self.has_read && !is_held_back && self.may_be_heard();
+        (self.has_read, self.has_written) = (false, false);
+        self.still_since = is_still.then(|| self.still_since.unwrap_or(now));
+        let still_for = now - self.still_since.unwrap_or(now);
+        Some(LinkLoad { token, machine, is_from_a_store, buffered: unsent + arrived, still_for })
     }
 
     pub fn may_be_heard(&self) -> bool {
@@ -84,7 +102,7 @@ impl TcpStoreLink {
     }
 
     pub fn flush(&mut self) -> io::Result<()> {
-        self.socket.flush()?;
+        self.has_written |= self.socket.flush()? > 0;
         if self.socket.unsent.is_empty() {
             self.socket.unsent.shrink_to(BYTES_KEPT);
             if self.end == FarEnd::Closing {
@@ -114,6 +132,7 @@ pub(crate) struct LinkTable {
     line: VecDeque<Token>,
     /// Links that may have something to write.
     pub unflushed: BTreeSet<Token>,
+    pub shares: MachineShares,
     scratch: Vec<u8>,
 }
 
@@ -129,6 +148,7 @@ impl LinkTable {
             ready,
             line,
             unflushed,
+            shares: MachineShares::default(),
             scratch,
         }
     }
@@ -217,6 +237,7 @@ impl LinkTable {
             FarEnd::Attested => _ = self.strangers.remove(&token),
             FarEnd::Closing => {
                 link.link = None;
+                self.shares.forget(token);
                 self.unflushed.insert(token);
                 self.ready.insert(token);
             }
@@ -238,6 +259,7 @@ impl LinkTable {
 
     pub fn remove(&mut self, token: Token) -> Option<FarEnd> {
         self.strangers.remove(&token);
+        self.shares.forget(token);
         let end = self.links.remove(&token)?.end;
         if let FarEnd::Peer(machine, _) = end {
             self.dialled.remove(&machine);
@@ -262,11 +284,35 @@ impl LinkTable {
         most
     }
 
-    /// The links that have waited too long, or that take more than their machine's share.
+    /// The links that have waited too long for a handshake, a visitor's next word, or their end.
     pub fn overdue(&self, now: Duration) -> Vec<Token> {
         let overdue = self.links.iter().filter(|it| it.1.deadline.is_some_and(|at| at <= now));
-        let loads = self.links.iter().filter_map(|(token, link)| link.load(*token));
-        overdue.map(|it| *it.0).chain(beyond_their_share(loads.collect())).collect()
+        overdue.map(|it| *it.0).collect()
+    }
+
+    /// The links that only keep their machine's share from its others.
+    pub fn beyond_their_share(&mut self, now: Duration) -> Vec<LinkLoad> {
+        let loads = self.links.iter_mut().filter_map(|(&token, link)| {
+            link.load(token, self.shares.waits_to_be_read(token), now)
+        });
+        self.shares.links_to_drop(loads.collect())
+    }
+
+    /// How much may be read of a link at once. None while its message waits for room.
+    pub fn read_size(&mut self, token: Token) -> Option<usize> {
+        let tcp = self.links.get(&token)?;
+        match (tcp.end, tcp.machine().zip(tcp.link.as_ref())) {
+            (FarEnd::Attested, Some((machine, link))) => {
+                let size = if self.shares.is_crowded(machine) { LINKS_OWN_ROOM } else { READ_SIZE };
+                self.shares.may_read(token, machine, link.arriving()).then_some(size)
+            }
+            // Little is kept for a caller that nobody has attested.
+            (FarEnd::Stranger | FarEnd::Visitor | FarEnd::Peer(_, false), _) => {
+                Some(READ_SIZE / 64)
+            }
+            // A peer sends only what this store has asked for.
+            _ => Some(READ_SIZE),
+        }
     }
 }
 
@@ -299,9 +345,22 @@ mod tests {
     #[test]
     fn a_peer_that_reads_nothing_loses_the_link_that_was_dialled_to_it() {
         let (mut table, tokens) = dialled(1);
-        assert_eq!(table.overdue(Duration::ZERO), []);
+        assert_eq!(table.beyond_their_share(Duration::ZERO).len(), 0);
         table.get(tokens[0]).unwrap().socket.unsent = vec![0; 129 << 20];
-        assert_eq!(table.overdue(Duration::ZERO), tokens);
+        let dropped = table.beyond_their_share(Duration::ZERO);
+        assert_eq!(Vec::from_iter(dropped.iter().map(|it| it.token)), tokens);
+    }
+
+    #[test]
+    fn a_link_that_is_over_its_machines_share_is_dropped_only_once_it_has_stalled() {
+        let (mut table, tokens) = dialled(2);
+        tokens.iter().for_each(|it| table.get(*it).unwrap().socket.unsent = vec![0; 65 << 20]);
+        for second in 0..=10 {
+            table.get(tokens[0]).unwrap().has_written = true;
+            let dropped = table.beyond_their_share(Duration::from_secs(second));
+            let expected = if second < 10 { &[] } else { &tokens[1..] };
+            assert_eq!(Vec::from_iter(dropped.iter().map(|it| it.token)), expected);
+        }
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::MetricType;
-use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
@@ -22,6 +22,7 @@ pub(crate) struct StoreMetrics {
     /// When each disk job that is running began.
     running: Mutex<Vec<Instant>>,
     syncs: Histogram,
+    pub dropped_links: Counter,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -46,6 +47,7 @@ impl Default for StoreMetrics {
             published: Mutex::new(PublishedFigures { at: Instant::now(), census, totals, links }),
             running: Mutex::default(),
             syncs: Histogram::new(exponential_buckets(0.000_125, 2.0, 16)),
+            dropped_links: Counter::default(),
         }
     }
 }
@@ -58,6 +60,8 @@ impl StoreMetrics {
             "How long each write and its syncs took",
             self.syncs.clone(),
         );
+        let help = "Links that were dropped for standing still in their machine's share";
+        registry.register("dropped_links", help, self.dropped_links.clone());
         registry.register_collector(Box::new(StoreCollector(self.clone())));
         registry
     }

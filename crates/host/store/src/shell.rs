@@ -2,8 +2,9 @@
 
 use crate::agent_link::AgentLink;
 use crate::history_file::StoreHistory;
-use crate::links::{FarEnd, LinkTable};
+use crate::links::{FarEnd, LinkTable, READ_SIZE};
 use crate::metrics::StoreMetrics;
+use crate::shares::WantedRoom;
 use crate::workers::{DiskUser, ShellMail, StoreWorkers, WorkerNews};
 use mio::net::TcpListener;
 use mio::unix::SourceFd;
@@ -28,8 +29,6 @@ const LISTENER: Token = Token(0);
 const MAIL: Token = Token(1);
 const ALARM: Token = Token(2);
 const AGENT: Token = Token(3);
-/// What one link may bring in a turn, before the others have theirs.
-const READ_SIZE: usize = 256 << 10;
 const ACCEPTS_IN_A_TURN: usize = 16;
 const MAX_EVENTS: usize = 16 << 10;
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(500);
@@ -234,6 +233,11 @@ impl StoreShell {
             self.may_accept = true;
             self.agent.reader.watch_revocations(self.now);
             self.links.overdue(self.now).into_iter().for_each(|token| self.drop_link(token));
+            for load in self.links.beyond_their_share(self.now) {
+                self.metrics.dropped_links.inc();
+                self.warn("a link that takes up its machine's share is dropped", &load);
+                self.drop_link(load.token);
+            }
             let census = self.core.paced_census(self.now);
             self.metrics.publish(census, self.core.totals(), self.links.len());
         }
@@ -309,10 +313,10 @@ impl StoreShell {
             return Some(());
         }
         let is_opening = matches!(tcp.end, FarEnd::Stranger | FarEnd::Peer(_, false));
-        // Little is kept for a caller that nobody has attested.
-        let size =
-            if is_opening || tcp.end == FarEnd::Visitor { READ_SIZE / 64 } else { READ_SIZE };
+        let Some(size) = self.links.read_size(token) else { return Some(()) };
+        let tcp = self.links.get(token)?;
         let length = tcp.socket.read(&mut self.buffer[..size]).ok()?;
+        tcp.has_read |= length > 0;
         let (bytes, has_more) = (&self.buffer[..length], tcp.socket.is_readable());
         if let Some(link) = tcp.link.take_if(|_| is_opening && length > 0) {
             self.workers.greet(token, Arc::downgrade(&tcp.life), link, bytes.to_vec());
@@ -329,7 +333,8 @@ impl StoreShell {
         while let Some(tcp) = self.links.get(token).filter(|it| it.may_be_heard())
             && let Some(bytes) = tcp.link.as_mut().and_then(StoreLink::next_message)
         {
-            let (end, link) = (tcp.end, number_of(token));
+            let (end, link, machine) = (tcp.end, number_of(token), tcp.machine());
+            self.links.shares.note_message(token);
             let input = match end {
                 FarEnd::Peer(machine, _) => FromStore::decode(&bytes)
                     .map(|message| StoreInput::FromPeer { machine, message }),
@@ -347,21 +352,53 @@ impl StoreShell {
                     let reports = heads.into_iter().map(report).collect();
                     self.links.send(token, &FromStore::Receipts(reports));
                 }
+                StoreInput::Request {
+                    message: request @ ToStore::Read { id, length, .. }, ..
+                } if end == FarEnd::Attested => {
+                    let wanted = WantedRoom::Read { id, length: length as usize, request };
+                    match self.links.shares.ask(token, machine?, wanted) {
+                        Some(wanted) => self.use_room(token, wanted),
+                        None if self.links.shares.has_too_many_reads(token) => return None,
+                        None => {}
+                    }
+                }
                 input => self.give(input),
             }
         }
         Some(())
     }
 
+    fn use_room(&mut self, token: Token, wanted: WantedRoom) {
+        match wanted {
+            WantedRoom::Message(_) => _ = self.links.ready.insert(token),
+            WantedRoom::Read { request: message, .. } => {
+                self.give(StoreInput::Request { link: number_of(token), message })
+            }
+        }
+    }
+
+    /// Sends what can be sent, and gives the room that is free to those who wait.
     fn flush(&mut self) {
+        self.send_unsent();
+        while let Some((token, wanted)) = self.links.shares.next_turn() {
+            self.use_room(token, wanted);
+            self.send_unsent();
+        }
+    }
+
+    fn send_unsent(&mut self) {
         while let Some(token) = self.links.unflushed.pop_first() {
             let Some(tcp) = self.links.get(token) else { continue };
             let was_deaf = !tcp.may_be_heard();
             if tcp.flush().is_err() {
                 self.drop_link(token);
-            } else if was_deaf && tcp.may_be_heard() {
+                continue;
+            }
+            let unsent = tcp.socket.unsent.len();
+            if was_deaf && tcp.may_be_heard() {
                 self.links.ready.insert(token);
             }
+            self.links.shares.note_unsent(token, unsent);
         }
     }
 
@@ -385,8 +422,12 @@ impl StoreShell {
     fn carry_out(&mut self, output: StoreOutput) {
         match output {
             StoreOutput::Send { link, message } => {
-                if let FromStore::Refused(why) = message {
-                    self.warn("a link is refused", &why);
+                match message {
+                    FromStore::Refused(why) => self.warn("a link is refused", &why),
+                    FromStore::Bytes { id, .. } => {
+                        self.links.shares.note_answer(token_of(link), id)
+                    }
+                    _ => {}
                 }
                 self.links.send(token_of(link), &message);
             }

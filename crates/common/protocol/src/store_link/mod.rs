@@ -168,6 +168,12 @@ impl StoreLink {
         }
     }
 
+    /// The length of that message, once its start has been decrypted. Until then it is 0.
+    pub fn arriving(&self) -> usize {
+        let LinkPhase::Open(open) = &self.phase else { return 0 };
+        open.plain.first_chunk().map_or(0, |length| u32::from_le_bytes(*length) as usize)
+    }
+
     /// What must be written to the stream.
     pub fn take_output(&mut self) -> Vec<u8> {
         std::mem::take(&mut self.output)

@@ -8,8 +8,7 @@ use std::collections::BTreeSet;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Condvar;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tallyguard_copies::{Completes, FilePiece, FromStore, StoreMessage, ToStore, Vacancy};
 use tallyguard_enclave::Dir;
 use tallyguard_layout::{FileKind, FileName};
@@ -60,6 +59,7 @@ impl Shelf for StallingShelf {
                 let file = ShelvedFile { file: SEGMENT, length: 4, standing: Default::default() };
                 ShelfReply::Files { files: vec![file], is_writable: true }
             }
+            &VolumeOp::Read { offset: 1, length, .. } => ShelfReply::Bytes(vec![0; length].into()),
             VolumeOp::Read { .. } => ShelfReply::Bytes(Bytes::from_static(b"data")),
             _ => ShelfReply::Done,
         })
@@ -174,7 +174,7 @@ struct LaunchEnd {
 impl LaunchEnd {
     fn exchange(&mut self) {
         self.stream.write_all(&self.link.take_output()).unwrap();
-        let mut buffer = [0; 4096];
+        let mut buffer = [0; 64 << 10];
         let length = self.stream.read(&mut buffer).expect("the store has stopped answering");
         assert!(length > 0, "the store has hung up");
         self.link.receive(&buffer[..length]).unwrap();
@@ -289,11 +289,10 @@ fn known_issue_two_stalled_volumes_hold_up_no_other_volumes_reads() {
 
 /// The pieces are together more than one machine's share, and the last bytes of each come slowly.
 #[test]
-#[should_panic = "a link was dropped in the middle of its piece"]
-fn known_issue_a_store_drops_no_link_whose_piece_is_still_arriving() {
+fn a_store_drops_no_link_whose_piece_is_still_arriving() {
     const OWNERS: usize = 160;
     const SLOW_BYTES: usize = 400;
-    let (store, is_dropped) = (RunningStore::start(OWNERS), AtomicBool::new(false));
+    let store = RunningStore::start(OWNERS);
     let prepare = |volume| {
         let mut owner = store.claim(volume);
         let piece = FilePiece {
@@ -304,18 +303,45 @@ fn known_issue_a_store_drops_no_link_whose_piece_is_still_arriving() {
             bytes: vec![1; tallyguard_copies::MAX_PIECE].into(),
         };
         owner.link.send(&ToStore::Append(piece).encode());
-        (owner.link.take_output(), owner.stream)
-    };
-    let send = |(bytes, mut stream): (Vec<u8>, TcpStream)| {
-        let (most, rest) = bytes.split_at(bytes.len() - SLOW_BYTES);
-        for part in [most].into_iter().chain(rest.chunks(1)) {
-            if is_dropped.fetch_or(stream.write_all(part).is_err(), Relaxed) {
-                return;
-            }
-            std::thread::sleep(Duration::from_millis(100));
-        }
+        (owner.link.take_output(), owner)
     };
     let owners = Vec::from_iter((0..OWNERS).map(prepare));
+    // That is longer than a link may stand still, and those that wait for room do stand still.
+    let slow_until = Instant::now() + Duration::from_secs(12);
+    let send = |(bytes, mut owner): (Vec<u8>, LaunchEnd)| {
+        let (most, rest) = bytes.split_at(bytes.len() - SLOW_BYTES);
+        for part in [most].into_iter().chain(rest.chunks(1)) {
+            owner.stream.write_all(part).expect("a link was dropped in the middle of its piece");
+            if Instant::now() < slow_until {
+                std::thread::sleep(Duration::from_millis(100));
+            }
+        }
+        owner.wait_for(|it| matches!(it, FromStore::Taken { .. }));
+    };
     std::thread::scope(|scope| owners.into_iter().for_each(|it| _ = scope.spawn(|| send(it))));
-    assert!(!is_dropped.into_inner(), "a link was dropped in the middle of its piece");
+}
+
+/// Together they ask for more than one machine's share, and nobody reads until the store has looked for stalls.
+#[test]
+fn a_store_answers_every_read_of_a_burst() {
+    let (store, length) = (RunningStore::start(60), tallyguard_copies::MAX_PIECE as u32);
+    let mut owners = Vec::from_iter((0..60).map(|volume| store.claim(volume)));
+    for owner in &mut owners {
+        for id in 0..8 {
+            owner.send(ToStore::Read {
+                id,
+                volume: owner.volume,
+                file: SEGMENT,
+                offset: 1,
+                length,
+            });
+        }
+    }
+    std::thread::sleep(Duration::from_secs(2));
+    let read = |mut owner: LaunchEnd| {
+        (0..8).for_each(|_| {
+            owner.wait_for(|it| matches!(it, FromStore::Bytes { bytes, .. } if !bytes.is_empty()))
+        })
+    };
+    std::thread::scope(|scope| owners.into_iter().for_each(|it| _ = scope.spawn(|| read(it))));
 }
