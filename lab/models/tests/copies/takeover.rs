@@ -1,18 +1,23 @@
-//! While the network stays as it is, a volume changes hands at most once, and does if it must.
+//! While the network stays as it is, no standby takes over from an owner that can write (P205), and one that can write
+//! takes over from any other (P204). So a volume changes hands at most once.
 //!
-//! A group has three to six hosts, and host `h` is in zone `h % 3`. Hosts 0 to 2 are the homes, and each has
-//! a standby. This tries every set of cut links, dead hosts and stand-ins, every first owner, and every
-//! order of takeovers. Every live host reaches the mesh, and the volume is idle, which is the worst case.
+//! A group has three to six hosts, and host `h` is in zone `h % 3`. Hosts 0 to 2 are the homes. This tries every set
+//! of cut links, dead hosts and stand-ins, with the owner on each host and a standby on every other. Every live host
+//! reaches the mesh, and the volume is idle, which is the worst case. The simulator has the faults that come and go.
 
 use Bug::*;
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 enum Bug {
     OneStoresWordIsEnough,
-    TwoZonesWordIsEnough,
+    SilenceIsProof,
+    OwnerNeverDefends,
+    OwnerCountsOnlyLostHomes,
     ClaimWithoutTwoReceipts,
     BeatWithoutTwoHolders,
-    OnlyAMajorityIsEnough,
+    /// The standbys are of release 0.7, which counts most of the group, or all of it outside one zone.
+    OldStandbys,
+    OldStandbysAndNoBeatsForSpares,
 }
 
 struct World {
@@ -25,62 +30,77 @@ struct World {
     bug: Option<Bug>,
 }
 
+/// In how many cases each promise is broken.
+#[derive(Debug, Default, PartialEq)]
+struct Broken {
+    deposed: u64,
+    stuck: u64,
+}
+
 fn zones(stores: u8) -> u32 {
     ((stores | stores >> 3) & 7).count_ones()
 }
 
 impl World {
-    fn is_a_majority(&self, stores: u8) -> bool {
-        2 * stores.count_ones() > self.group.count_ones()
-    }
-
-    /// Whether they are most of the group, or all of it outside one zone.
-    fn is_enough(&self, stores: u8) -> bool {
-        self.is_a_majority(stores) || zones(self.group & !stores) < 2
+    fn has(&self, bug: Bug) -> bool {
+        self.bug == Some(bug)
     }
 
     fn can_write(&self, host: usize) -> bool {
         zones(self.reach[host] & self.holders) >= 2
     }
 
-    fn may_take(&self, standby: usize, owner: usize) -> bool {
-        let beats = self.can_write(owner) || self.bug == Some(BeatWithoutTwoHolders);
-        let say_vacant = self.reach[standby] & !if beats { self.reach[owner] } else { 0 };
-        let is_vacant = match self.bug {
-            Some(OneStoresWordIsEnough) => say_vacant != 0,
-            Some(TwoZonesWordIsEnough) => zones(say_vacant & self.holders) >= 2,
-            Some(OnlyAMajorityIsEnough) => self.is_a_majority(say_vacant),
-            _ => self.is_enough(say_vacant),
+    /// The stores that hear an owner on this host. A spare that a standby watches asks for beats.
+    fn hearing(&self, owner: usize) -> u8 {
+        match self.can_write(owner) || self.has(BeatWithoutTwoHolders) {
+            true if self.has(OldStandbysAndNoBeatsForSpares) => self.reach[owner] & self.holders,
+            true => self.reach[owner],
+            false => 0,
+        }
+    }
+
+    /// Whether it writes each second, so that the head moves during any trial.
+    fn defends(&self, owner: usize) -> bool {
+        let counted = if self.has(OwnerCountsOnlyLostHomes) { 7 } else { self.group };
+        self.can_write(owner)
+            && zones(counted & !self.reach[owner]) >= 2
+            && !self.has(OwnerNeverDefends)
+    }
+
+    fn takes_over(&self, standby: usize, owner: usize) -> bool {
+        let (seen, missing) = (self.reach[standby], self.reach[standby] & !self.hearing(owner));
+        if self.has(OldStandbys) || self.has(OldStandbysAndNoBeatsForSpares) {
+            let is_most = 2 * missing.count_ones() > self.group.count_ones();
+            return self.can_write(standby) && (is_most || zones(self.group & !missing) < 2);
+        }
+        let has_grounds = match self.bug {
+            Some(OneStoresWordIsEnough) => self.can_write(standby) && missing & self.holders != 0,
+            Some(ClaimWithoutTwoReceipts) => zones(missing) >= 2,
+            _ => zones(missing & self.holders) >= 2,
         };
-        standby != owner
-            && is_vacant
-            && (self.can_write(standby) || self.bug == Some(ClaimWithoutTwoReceipts))
+        let may_serve = self.group & !missing & !(seen & !self.holders);
+        let has_no_doubt = zones(may_serve) < 2 || self.has(SilenceIsProof);
+        has_grounds && (has_no_doubt || !self.defends(owner))
     }
 
-    fn successors(&self, owner: usize) -> impl Iterator<Item = usize> {
-        (0..3).filter(move |&it| self.may_take(it, owner))
-    }
-
-    fn flaps(&self, owner: usize) -> bool {
-        self.successors(owner).any(|next| self.successors(next).next().is_some())
-    }
-
-    /// The owner cannot write and stays, although a standby reaches enough stores and could write.
-    fn is_stuck(&self, owner: usize) -> bool {
-        let is_fit = |host: usize| self.can_write(host) && self.is_enough(self.reach[host]);
-        !self.can_write(owner) && (0..3).any(is_fit) && self.successors(owner).next().is_none()
+    fn judge(&self, owner: usize, broken: &mut Broken) {
+        let standbys = || (0..6).filter(|&host| host != owner);
+        let mut successors = standbys().filter(|&it| self.takes_over(it, owner)).peekable();
+        if self.can_write(owner) {
+            broken.deposed += u64::from(successors.peek().is_some());
+        } else if standbys().any(|it| self.can_write(it)) {
+            let is_served = successors.peek().is_some() && successors.all(|it| self.can_write(it));
+            broken.stuck += u64::from(!is_served);
+        }
     }
 }
 
-/// How many cases flap, and how many are stuck.
-fn count(hosts: u8, bug: Option<Bug>) -> (u64, u64) {
+fn count(hosts: u8, bug: Option<Bug>) -> Broken {
     let pairs = Vec::from_iter((0..6).flat_map(|a| (0..a).map(move |b| (a, b))));
-    let (mut cases, mut flapping, mut stuck) = (0, 0, 0);
-    let group = (1 << hosts) - 1;
+    let (group, mut cases, mut broken) = ((1 << hosts) - 1, 0, Broken::default());
     for alive in 0..=group {
+        // A dead host's links do not matter.
         let live = Vec::from_iter(pairs.iter().filter(|(a, b)| alive >> a & alive >> b & 1 == 1));
-        // A dead host's links do not matter, so one try stands for each way to cut them.
-        let alike = 1u64 << (pairs.len() - live.len());
         for links in 0..1u32 << live.len() {
             let mut reach: [u8; 6] = std::array::from_fn(|host| alive & 1 << host);
             for (_, &&(a, b)) in live.iter().enumerate().filter(|(link, _)| links >> link & 1 == 1)
@@ -88,29 +108,36 @@ fn count(hosts: u8, bug: Option<Bug>) -> (u64, u64) {
                 reach[a] |= 1 << b;
                 reach[b] |= 1 << a;
             }
-            for (stand_ins, owner) in (0..8).flat_map(|it| (0..3).map(move |owner| (it, owner))) {
-                let world = World { group, reach, holders: (7 | stand_ins << 3) & group, bug };
-                cases += alike;
-                flapping += alike * u64::from(world.flaps(owner));
-                stuck += alike * u64::from(world.is_stuck(owner));
+            for stand_ins in 0..1 << (hosts - 3) {
+                let world = World { group, reach, holders: 7 | stand_ins << 3, bug };
+                (0..hosts.into()).for_each(|owner| world.judge(owner, &mut broken));
+                cases += u64::from(hosts);
             }
         }
     }
-    println!("{hosts} hosts, {bug:?}: {cases} cases, {flapping} flap, {stuck} are stuck");
-    assert_eq!(cases, (1 << 15) * (1 << hosts) * 8 * 3);
-    (flapping, stuck)
+    println!("{hosts} hosts, {bug:?}: {cases} cases, {broken:?}");
+    broken
 }
 
 #[test]
-fn no_volume_flaps_or_is_stuck() {
-    (3..=6).for_each(|hosts| assert_eq!(count(hosts, None), (0, 0)));
+fn no_well_owner_is_deposed_and_no_volume_is_stuck() {
+    (3..=6).for_each(|hosts| assert_eq!(count(hosts, None), Broken::default(), "{hosts} hosts"));
 }
 
 #[test]
 fn each_rule_is_needed() {
-    for bug in [OneStoresWordIsEnough, TwoZonesWordIsEnough, ClaimWithoutTwoReceipts] {
-        assert!(matches!(count(6, Some(bug)), (1.., 0)), "{bug:?} must flap");
+    for bug in [OneStoresWordIsEnough, SilenceIsProof, OwnerNeverDefends, OwnerCountsOnlyLostHomes]
+    {
+        assert!(count(6, Some(bug)).deposed > 0, "{bug:?} must depose a well owner");
     }
-    assert!(matches!(count(6, Some(BeatWithoutTwoHolders)), (0, 1..)));
-    assert!(matches!(count(4, Some(OnlyAMajorityIsEnough)), (0, 1..)));
+    for bug in [ClaimWithoutTwoReceipts, BeatWithoutTwoHolders] {
+        assert!(count(6, Some(bug)).stuck > 0, "{bug:?} must leave nobody writing");
+    }
+}
+
+#[test]
+fn old_standbys_break_both_promises_and_would_do_worse_if_spares_had_no_beats() {
+    let old = count(6, Some(OldStandbys));
+    assert!(old.deposed > 0 && old.stuck > 0);
+    assert!(count(6, Some(OldStandbysAndNoBeatsForSpares)).deposed > old.deposed);
 }
