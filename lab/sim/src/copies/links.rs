@@ -25,6 +25,14 @@ pub struct LaunchLink {
     last: [Duration; 2],
 }
 
+impl LaunchLink {
+    /// What the program sends from now on reaches the store no sooner.
+    pub fn hold_up(&mut self, until: Duration) {
+        let last = &mut self.last[LinkWay::ToTheStore as usize];
+        *last = until.max(*last);
+    }
+}
+
 enum LinkWay {
     ToTheStore,
     ToTheProgram,
@@ -116,6 +124,13 @@ impl CopiesWorld {
 
     pub fn send_to_store(&mut self, program: usize, id: StoreLinkId, message: ToStore) {
         let link = self.find_link(program, id).expect("it was dialled");
+        self.note_request(link, &message);
+        if let (ToStore::Append(piece), Some(rate)) = (&message, self.link_bytes_per_s)
+            && self.programs[program].host != self.links[link].store
+        {
+            let start = self.now.max(self.links[link].last[LinkWay::ToTheStore as usize]);
+            self.links[link].hold_up(start + ms(1000) * piece.bytes.len() as u32 / rate);
+        }
         self.carry(link, LinkWay::ToTheStore, move |world| {
             let LaunchLink { store, number: Some(number), .. } = world.links[link] else { return };
             log!(world, "program {program} to store {store}: {}", brief(&message));
@@ -131,7 +146,9 @@ impl CopiesWorld {
         log!(self, "store {store} to program {program}: {}", brief(&message));
         self.note_answer(&message);
         self.carry(link, LinkWay::ToTheProgram, move |world| {
-            world.drive(program, move |it| it.copies.receive(id, message));
+            if world.passes_between_releases(link, &message) {
+                world.drive(program, move |it| it.copies.receive(id, message));
+            }
         });
     }
 

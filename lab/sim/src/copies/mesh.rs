@@ -20,6 +20,10 @@ pub struct OneRecordMesh {
     /// How many recoveries there have been.
     pub generation: u16,
     pub down_until: Duration,
+    /// What its load adds to each way.
+    pub delay: Duration,
+    /// Of the head, by stores and programs.
+    pub readings: u64,
     /// The digests of the advances that have been sent, and may yet land.
     pub advances: Vec<Digest>,
     sessions: SessionRoot,
@@ -32,6 +36,8 @@ impl Default for OneRecordMesh {
             past: vec![Record::UNBORN],
             generation: 0,
             down_until: Duration::ZERO,
+            delay: Duration::ZERO,
+            readings: 0,
             advances: Vec::new(),
             sessions: SessionRoot::new(&CellSecret::new(keys::secret(&"one record"))),
         }
@@ -54,7 +60,7 @@ impl CopiesWorld {
 
     /// Runs `arrive` a hop later, unless the way between the program and the mesh is then shut.
     fn cross(&mut self, id: usize, arrive: impl FnOnce(&mut Self) + 'static) {
-        let delay = self.hop() + self.rng.up_to(self.plan.sync);
+        let delay = self.hop() + self.rng.up_to(self.plan.sync) + self.mesh.delay;
         self.after(delay, move |world| {
             if world.mesh_is_back_at(world.programs[id].host) <= world.now {
                 arrive(world);
@@ -84,6 +90,7 @@ impl CopiesWorld {
 
     pub fn send_request(&mut self, id: usize, frame: Vec<u8>) {
         let (request, reply_to) = self.mesh.sessions.open_request(&frame).expect("it is genuine");
+        self.mesh.readings += u64::from(request.command == Command::Head);
         if let Command::Advance { digest, .. } = request.command {
             self.mesh.advances.push(digest);
         }
@@ -124,7 +131,8 @@ impl CopiesWorld {
                 }
             });
         }
-        let (there, back) = (self.hop(), self.hop() + self.plan.sync);
+        self.mesh.readings += 1;
+        let (there, back) = (self.hop(), self.hop() + self.plan.sync + 2 * self.mesh.delay);
         self.after(there, move |world| {
             let head = match world.mesh.record {
                 Record::UNBORN => ReadHead::Unborn,

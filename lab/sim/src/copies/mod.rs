@@ -23,6 +23,7 @@ mod calls;
 mod faults;
 mod links;
 mod mesh;
+mod old_release;
 mod program;
 mod segments;
 mod story;

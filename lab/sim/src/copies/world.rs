@@ -3,6 +3,7 @@
 use super::faults::{GroupFault, HostileZone};
 use super::links::LaunchLink;
 use super::mesh::OneRecordMesh;
+use super::old_release::OldRelease;
 use super::program::CopiedProgram;
 use crate::keys::{self, TESTBED};
 use crate::rng::{SeededRng, ms};
@@ -87,7 +88,10 @@ pub struct CopiesWorld {
     pub stores: StoreFleet,
     /// Until when each pair of hosts, or a host and [`MESH`], is cut.
     pub cuts: [[Duration; MESH + 1]; MESH + 1],
+    /// What each link between two hosts carries of a program's appends.
+    pub link_bytes_per_s: Option<u32>,
     pub hostile: Option<HostileZone>,
+    pub old: OldRelease,
     /// Every launch and every link, dead or alive.
     pub programs: Vec<CopiedProgram>,
     pub links: Vec<LaunchLink>,
@@ -155,7 +159,9 @@ impl CopiesWorld {
             hosts,
             stores,
             cuts: Default::default(),
+            link_bytes_per_s: None,
             hostile: None,
+            old: OldRelease::default(),
             programs: Vec::new(),
             links: Vec::new(),
             traffic_until: Duration::ZERO,
