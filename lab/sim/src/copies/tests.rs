@@ -231,10 +231,31 @@ fn an_owner_that_reaches_its_stores_but_not_the_mesh_is_replaced() {
 fn an_owner_that_reaches_most_stores_but_holders_in_one_zone_is_replaced() {
     let script: Script = |world| {
         let (owner, host) = world.serve()?;
+        // An idle owner is in no hurry to call spares.
+        world.traffic_until = world.now;
+        world.run_for(ms(45_000))?;
         world.homes().into_iter().for_each(|home| world.cut(host, home, FOR_GOOD));
-        world.expect_one_takeover(owner, ms(5000))
+        let deadline = world.now + ms(5000);
+        world.run_until("a successor", ms(5000), |world| world.claims() == 2)?;
+        world.start_traffic(FOR_GOOD);
+        world.expect_one_takeover(owner, deadline.saturating_sub(world.now))
     };
-    holds_only_without(Bug::BeatsWithoutTwoZones, "no successor", script);
+    holds_only_without(Bug::BeatsWithoutTwoZones, "a successor", script);
+}
+
+#[test]
+fn if_that_owner_is_busy_it_or_its_successor_soon_writes_again() {
+    holds(|world| {
+        let (_, host) = world.serve()?;
+        world.homes().into_iter().for_each(|home| world.cut(host, home, FOR_GOOD));
+        world.run_for(ms(4000))?;
+        let acks =
+            |world: &CopiesWorld| world.programs.iter().map(|it| it.acked_writes).sum::<u64>();
+        let before = acks(world);
+        world.run_until("an ack", ms(1000), |world| acks(world) > before)?;
+        world.expect_no_takeover()?;
+        if world.claims() <= 2 { Ok(()) } else { Err("the volume flapped".into()) }
+    });
 }
 
 #[test]

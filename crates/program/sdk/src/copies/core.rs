@@ -90,8 +90,8 @@ impl CopiesCore {
             (DiskOp::Append { file, offset, bytes, ends }, LaunchRole::Owning(presence)) => {
                 match self.space.grow(file, bytes.len() as u64) {
                     Ok(reply) => {
-                        if matches!(ends, Ends::State(_)) {
-                            presence.note_record(links);
+                        if let Ends::State(digest) = ends {
+                            presence.stand_ins.note_record(digest);
                         }
                         links.set_fit(presence.is_fit(links));
                         let bytes = bytes.into();
@@ -229,7 +229,7 @@ impl CopiesCore {
                 boot.search.iter_mut().for_each(|search| search.link_down(link));
                 boot.vacancy.iter_mut().for_each(|it| it.hear(link.store, None, &mut self.links));
             }
-            LaunchRole::Owning(presence) => presence.link_down(link.store),
+            LaunchRole::Owning(presence) => presence.stand_ins.link_down(link.store),
             LaunchRole::Ended => {}
         }
     }
@@ -244,6 +244,9 @@ impl CopiesCore {
         let (links, store) = (&mut self.links, link.store);
         if !links.is_up(link) {
             return;
+        }
+        if let (LaunchRole::Owning(presence), LinkUse::Main) = (&mut self.role, link.purpose) {
+            presence.stand_ins.hear(store, &message, self.space.used(), links);
         }
         match (message, &mut self.role) {
             (FromStore::Refused(why), _) => {
@@ -285,9 +288,8 @@ impl CopiesCore {
             (FromStore::Missed, LaunchRole::Owning(_)) => {
                 links.outputs.push_back(CopiesOutput::Word(StoresWord::AskTheMesh));
             }
-            (message, LaunchRole::Owning(presence)) => {
+            (message, LaunchRole::Owning(_)) => {
                 if matches!(message, FromStore::Receipt { .. }) {
-                    presence.note_receipt(store);
                     links.note_service(store);
                 }
                 self.appends.hear(link, &message, links);
@@ -311,7 +313,10 @@ impl CopiesCore {
                     links.outputs.push_back(CopiesOutput::Done(Lane::Main, lacking));
                 }
             }
-            LaunchRole::Owning(presence) => presence.tick(links),
+            LaunchRole::Owning(presence) => {
+                presence.beat(links);
+                presence.stand_ins.tick(self.space.used(), links);
+            }
             LaunchRole::Ended => return,
         }
         links.tick();

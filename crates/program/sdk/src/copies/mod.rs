@@ -23,6 +23,7 @@ mod range;
 mod search;
 mod send_queue;
 mod space;
+mod stand_ins;
 mod vacancy;
 
 pub use core::CopiesCore;

@@ -18,6 +18,10 @@ impl SignedSpace {
         Self { quota, used: 0, lengths: Vec::new() }
     }
 
+    pub fn used(&self) -> u64 {
+        self.used
+    }
+
     pub fn room(&self) -> u64 {
         self.quota.saturating_sub(self.used)
     }

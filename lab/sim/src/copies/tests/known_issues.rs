@@ -36,8 +36,7 @@ fn known_issue_a_short_cut_between_all_hosts_starts_no_takeover() {
 }
 
 #[test]
-#[should_panic = "a standby deposed a well owner"]
-fn known_issue_the_return_of_two_homes_stores_starts_no_takeover() {
+fn the_return_of_two_homes_stores_starts_no_takeover() {
     holds_on_six(&[], "", |world| {
         let (owner, host) = world.serve()?;
         for home in world.homes().into_iter().filter(|&home| home != host) {
@@ -48,8 +47,7 @@ fn known_issue_the_return_of_two_homes_stores_starts_no_takeover() {
 }
 
 #[test]
-#[should_panic = "a standby deposed a well owner"]
-fn known_issue_full_disks_in_two_zones_start_no_takeover() {
+fn full_disks_in_two_zones_start_no_takeover() {
     holds(|world| {
         let (owner, host) = world.serve()?;
         let others = Vec::from_iter(world.homes().into_iter().filter(|&home| home != host));
