@@ -3,7 +3,7 @@
 Every process of an enclosure has an id in the host's namespace. Since Linux 6.15 any user can open a pidfd of it, and
 [read its status](bugs/Z427-any-user-read-a-mounted-programs-exit-status.md) once it has been reaped. No right is checked, so the only defence is that the kernel never gets the code.
 
-We built a listener in ceaf0d41, and [undid it](#why-it-was-undone) before any release. The bug is open.
+We built a listener in ceaf0d41, and [undid it](#why-it-was-undone) before any release. [A library in the program](#the-library) replaced it.
 
 ## The options
 
@@ -51,10 +51,18 @@ A tester tried ordinary programs, on a crowded machine. Release 0.7 had no wrong
 Our trial of one thread had found none in 300, but its timer never sent two signals at once. Every child ran that risk, though no child's code was hidden.
 The listener did not hide everything either: `nobody` [read a secret bit from each exit](bugs/Z600-any-user-learns-whether-the-program-failed.md), and got 14, 12 and 14 of 16 right, against 8 by chance.
 
-## Left to try
+## The library
 
-An `exit` and an `_exit` that are interposed through `LD_PRELOAD` could send the code to the first process and exit with 0, in the same way for every code. No exit would wait, and children would be left alone.
-That would miss static programs and direct system calls, such as Go's.
+`exit_code.c` replaces `_exit`, and adds a last handler for `exit` and `quick_exit`. Each leaves the code in a page that the first process reads, and exits with 0. No exit waits, and children are left alone, so neither race can happen.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| `/etc/ld.so.preload` in the enclosure's root | `LD_PRELOAD` | The program's environment stays as signed, and a script that clears it is still covered. Musl's loader never sees the library. |
+| The handler calls `exit(0)` | `_exit(0)` | Glibc then runs the remaining handlers and flushes its streams. POSIX leaves a second call undefined, so a test covers it. |
+| A page that is mapped at the start | A pipe or a signal at the exit | A program often fails for want of descriptors, and would then be reported as having exited with 0. |
+| A file in `/dev/shm` | A memfd of the first process | We tried that. The first process may not be traced, so the program cannot open its descriptors. |
+
+It misses programs that make the system call themselves. For those only the listener and the tracer are left, and each broke sound programs.
 
 ## What cannot be hidden
 

@@ -63,7 +63,25 @@ The truncation also [kept a damaged file from being removed](bugs/Z604-a-damaged
 | Any thread's sync keeps the part | The kernel answers `stat` and `read` from its cache, so a reply can rest on the part with no request at all. |
 | Any later change, sync or reply keeps it | That loses nothing, but protects nothing either. The host can delay an earlier reply until the first piece has come. |
 | Truncate once the writer has gone | The program may have seen the part by then. |
-| Later changes, syncs and replies wait until the call has ended, and a dead writer's part is kept first | This is left to try. The server must watch for the writer's death, and a stopped writer would hold up every reply. |
+| Later changes, syncs and replies wait until the call has ended, and a dead writer's part is kept first | The host can kill just the writer, and the kept part is then the same hole. A stopped writer would also hold up every reply. |
+| Commit nothing during such a call, and end the launch if its writer dies | Other writers that wait for a commit hold the threads that the next piece needs. An ordinary SIGTERM could also lose finished writes. |
+
+### Whole writes by going forward
+
+All of those try to undo a piece or to hold it back. Finishing the write needs neither, since a crash may always show a write whose call never returned.
+
+- Every file that is opened only to write bypasses the cache. A piece then has a successor only if it is full, so nothing is guessed, and only writes of a megabyte ask anything.
+- At the first full piece, the first process reads the whole buffer out of the program's memory, and the server stages it as one change. It compares the later pieces with the file, and stages one only if it differs.
+- A mapped page that is written back during a direct write leaves that write's bytes out. Without that, `a_mapped_page_does_not_undo_a_write_through_another_descriptor` fails.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| Only the program's main thread | Any writer | If a child were killed in its call, the launch would go on with a file that is longer than the kernel believes. With one caller at a time, a thread is also always left to serve its page faults. |
+| At most 16 MiB | Any length | The write is one transaction, and is in memory three times. |
+| A buffer that cannot be read fails the whole call | Keeping its first piece | A host can kill the writer and have its memory released before we look. |
+| The same for writes through the cache | | It was not built. The kernel keeps a page locked during such a request, so reading a buffer that maps that page would never end. |
+
+Our first draft compared the bound with what the limit on a file's size left. A later piece of a longer call then passed for the first, and the file grew too long. The new test found that.
 
 ## Privacy
 

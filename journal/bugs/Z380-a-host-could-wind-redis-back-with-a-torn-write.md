@@ -1,6 +1,6 @@
 # A host could wind Redis back with a torn write
 
-Status: fixed for the guide's Redis, and open for one that is started without its script
+Status: fixed. A Redis without the guide's script is safe up to writes of 16 MiB, and a stated limit beyond
 Found by: a recorded history of Redis under quotas and kills, in which keys did not fit their count. It was never released.
 
 **How it showed.** Redis 7.0.15 ran as the guide said. A client sent `MULTI`, `INCR`, `EXPIRE` and `EXEC`, about 90 bytes, when the log was just short of a multiple of 4 KiB. The host withheld one answer of the
@@ -27,8 +27,11 @@ These were considered, and none closes the hole.
 
 **A second fix, which failed.** Release 0.7 still lost bare Redis's writes, and more easily than its manual said. The log that a rewrite begins is not opened to append, so a transaction of 6 KB was enough.
 We had the file server [learn each split call's length](../mount.md#whole-writes-at-a-files-end), and a later launch take back one that did not finish. Bare Redis then kept its writes.
-But other programs [lost bytes that they had synced](Z603-a-boot-took-back-synced-bytes.md), with no crash and nobody hostile. That is worse, so it was undone. The same page says what is left to try.
+But other programs [lost bytes that they had synced](Z603-a-boot-took-back-synced-bytes.md), with no crash and nobody hostile. That is worse, so it was undone.
 
-**Tests.** `the_guides_redis_keeps_the_writes_after_a_torn_transaction` cuts the log with `truncate`. `known_issue_redis_by_itself_keeps_its_writes_though_only_a_piece_of_one_is_saved` cuts it as a host would, and is expected to fail.
+**A third fix, which stayed.** Every file that is opened only to write now bypasses the cache, and the file server [fetches a long write at its first piece](../mount.md#whole-writes-by-going-forward) and stages all of it.
+Nothing is taken back, and nothing waits for the writer. That page has the cost.
 
-**What the tester of its fix in 0.8 tried.** 280 writes of mixed sizes, flags and calls all survived a restart, 46 kills and stops of eight writers left no cut write, and bare Redis kept every answered transaction through 24 kills and aborts. But a boot takes back a killed writer's part even after the program has synced it and answered (Z603), and that step can keep a damaged file from being removed (Z604).
+**Tests.** `the_guides_redis_keeps_the_writes_after_a_torn_transaction` cuts the log with `truncate`. `redis_by_itself_keeps_its_writes_though_it_is_killed_after_a_piece_of_one` cuts it as a host would, and fails without either half of the third fix.
+
+**What the tester of its second fix tried.** 280 writes of mixed sizes, flags and calls all survived a restart, 46 kills and stops of eight writers left no cut write, and bare Redis kept every answered transaction through 24 kills and aborts. But a boot takes back a killed writer's part even after the program has synced it and answered (Z603), and that step can keep a damaged file from being removed (Z604).

@@ -18,7 +18,12 @@ pub enum FileError {
     Ended(Error),
 }
 
-pub(crate) type FileResult<T> = Result<T, FileError>;
+pub type FileResult<T> = Result<T, FileError>;
+
+impl FileError {
+    /// The caller's memory does not hold what it wants to write.
+    pub const BAD_BUFFER: Self = Self::Refused(Errno::EFAULT);
+}
 
 impl From<Errno> for FileError {
     fn from(errno: Errno) -> Self {

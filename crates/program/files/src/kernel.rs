@@ -3,13 +3,14 @@
 //! Nothing changes behind the kernel's back, so it may cache for as long as it likes. It must not
 //! keep writes, which would lose their order. Locks stay in the kernel.
 
-use crate::appends::{DirectAppends, asks_for_a_sync, only_appends};
 use crate::calls::{AttributeChanges, FileSystem, NewFile, Replacing};
 use crate::change::{FileError, FileResult, require};
 use crate::connection::aborted;
+use crate::direct_writes::{DirectWrites, asks_for_a_sync, only_writes};
 use crate::format::{
     BLOCK, FileNode, FileOwner, InodeKind, InodeNumber, ListedName, MAX_NAME, OwnerNumber, ROOT,
 };
+use crate::long_writes::{CallReader, LongWrites, is_full};
 use crate::names::NamePlace;
 use crate::request_turn::RequestTurn;
 use crate::sync_habit::SyncHabit;
@@ -26,7 +27,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 const CACHED_FOR: Duration = Duration::from_secs(1 << 30);
-/// One request is one change. The kernel also splits shorter writes, unless they are [`DirectAppends`].
+/// One request is one change. The kernel also splits shorter writes, unless they are [`DirectWrites`].
 const MAX_WRITE: u32 = 1 << 20;
 /// In blocks. No write fails for want of room, so the program is never told of a shortage.
 const CLAIMED_ROOM: u64 = 1 << 32;
@@ -35,7 +36,7 @@ const READ_AHEAD_KIB: usize = 4096;
 /// As many as the kernel has reads ahead under way.
 const THREADS: usize = 16;
 const CACHED_HANDLE: FileHandle = FileHandle(0);
-const APPENDING_HANDLE: FileHandle = FileHandle(1);
+const DIRECT_HANDLE: FileHandle = FileHandle(1);
 
 pub struct FuseServer {
     files: Arc<FileSystem>,
@@ -48,7 +49,8 @@ pub struct FuseServer {
     next_handle: AtomicU64,
     habit: Mutex<SyncHabit>,
     turn: Arc<RequestTurn>,
-    appends: Arc<DirectAppends>,
+    direct: Arc<DirectWrites>,
+    long: LongWrites,
 }
 
 /// A request to a file system that has ended is never answered. Then the thread waits for its turn to take another.
@@ -67,9 +69,10 @@ macro_rules! answer {
 }
 
 impl FuseServer {
-    pub fn new(files: Arc<FileSystem>, launch: u32) -> Self {
-        let (lookups, listings, next_handle, habit, turn, appends) = Default::default();
-        Self { files, launch, lookups, listings, next_handle, habit, turn, appends }
+    pub fn new(files: Arc<FileSystem>, launch: u32, read_call: CallReader) -> Self {
+        let (lookups, listings, next_handle, habit, turn, direct) = Default::default();
+        let long = LongWrites::new(read_call);
+        Self { files, launch, lookups, listings, next_handle, habit, turn, direct, long }
     }
 
     /// The kernel must check permissions, whoever makes the mount.
@@ -107,9 +110,9 @@ impl FuseServer {
         self,
         open: impl FnOnce(Self) -> io::Result<Session<Self>>,
     ) -> io::Result<Session<Self>> {
-        let (appends, files) = (self.appends.clone(), Arc::downgrade(&self.files));
+        let (direct, files) = (self.direct.clone(), Arc::downgrade(&self.files));
         let session = open(self)?;
-        appends.start(session.notifier(), files).map(|()| session)
+        direct.start(session.notifier(), files).map(|()| session)
     }
 
     fn stored(&self, id: u32) -> OwnerNumber {
@@ -120,7 +123,7 @@ impl FuseServer {
         let id = |owner| if let OwnerNumber::Other(id) = owner { id } else { self.launch };
         FileAttr {
             ino: INodeNo(number),
-            size: self.appends.shown_size(number, inode.size),
+            size: self.direct.shown_size(number, inode.size),
             blocks: inode.size.div_ceil(512),
             atime: inode.accessed,
             mtime: inode.modified,
@@ -179,7 +182,10 @@ impl FuseServer {
         let left = lookups.remove(&number).unwrap_or(0).saturating_sub(forgotten);
         if left > 0 {
             lookups.insert(number, left);
-        } else if self.files.is_orphan(number) {
+            return Ok(());
+        }
+        self.direct.forget(number);
+        if self.files.is_orphan(number) {
             drop(lookups);
             self.turn.pass_on();
             self.files.purge(number)?;
@@ -357,11 +363,13 @@ impl Filesystem for FuseServer {
         answer!(self, reply, renamed, |()| reply.ok());
     }
 
-    fn open(&self, _: &Request, _: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+    fn open(&self, _: &Request, ino: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         let keep = FopenFlags::FOPEN_KEEP_CACHE;
-        match only_appends(flags) {
-            true => reply.opened(APPENDING_HANDLE, keep | FopenFlags::FOPEN_DIRECT_IO),
-            false => reply.opened(CACHED_HANDLE, keep),
+        if only_writes(flags) {
+            reply.opened(DIRECT_HANDLE, keep | FopenFlags::FOPEN_DIRECT_IO);
+        } else {
+            self.direct.note_reader(ino.0);
+            reply.opened(CACHED_HANDLE, keep);
         }
         self.turn.await_request();
     }
@@ -383,25 +391,34 @@ impl Filesystem for FuseServer {
 
     fn write(
         &self,
-        _: &Request,
+        request: &Request,
         ino: INodeNo,
         handle: FileHandle,
         offset: u64,
         data: &[u8],
-        _: WriteFlags,
+        origin: WriteFlags,
         flags: OpenFlags,
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        let length = data.len() as u32;
-        if self.files.is_crowded() {
+        let (place, length) = ((ino.0, offset), data.len() as u32);
+        if self.files.is_crowded() || (handle == DIRECT_HANDLE && is_full(data)) {
             self.turn.pass_on();
         }
         let is_held = locked(&self.habit).note_write(ino.0);
-        if handle == APPENDING_HANDLE {
+        if origin.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            let staged = self.direct.write_back(&self.files, place, data);
+            answer!(self, reply, staged, |()| reply.written(length));
+        } else if handle == DIRECT_HANDLE {
             let is_held = is_held || asks_for_a_sync(flags);
-            let staged = self.appends.write(&self.files, (ino.0, offset), data, is_held);
-            answer!(self, reply, staged, |finish| finish(reply));
+            let bytes = self.long.bytes_for(&self.files, request.pid(), place, data);
+            let staged = bytes.and_then(|bytes| {
+                bytes.map(|it| self.direct.write(&self.files, place, &it, is_held)).transpose()
+            });
+            answer!(self, reply, staged, |finish| match finish {
+                Some(finish) => finish(reply, length),
+                None => reply.written(length),
+            });
         } else if is_held {
             let held = self.files.write_held(ino.0, offset, data);
             answer!(self, reply, held, |it| it.when_saved(move || reply.written(length)));

@@ -6,14 +6,15 @@
 #![forbid(unsafe_code)]
 
 mod acks;
-mod appends;
 mod calls;
 mod change;
 mod connection;
 mod contents;
+mod direct_writes;
 mod format;
 mod kernel;
 mod keys;
+mod long_writes;
 mod names;
 mod removals;
 mod request_turn;
@@ -25,7 +26,8 @@ mod waiting;
 
 pub use acks::{Acks, HeldWrite};
 pub use calls::{AttributeChanges, FileSystem, NewFile, Replacing};
-pub use change::FileError;
+pub use change::{FileError, FileResult};
 pub use format::{FileNode, FileOwner, InodeKind, InodeNumber, ListedName, OwnerNumber, ROOT};
 pub use kernel::FuseServer;
+pub use long_writes::CallReader;
 pub use staging::CommitPace;

@@ -1,14 +1,14 @@
 //! The enclave. Nothing that it tells the host depends on what the program has said.
 
-use crate::orders::{EnclosureOrder, InnerSocket, ProgramStarted};
+use crate::enclosure_link::EnclosureLink;
+use crate::orders::EnclosureOrder;
 use crate::plan::{MountArgs, MountPlan};
 use serde_json::json;
 use std::fmt::Display;
 use std::fs::File;
 use std::io::{self, Read, Write};
-use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, TcpStream};
-use std::os::fd::OwnedFd;
-use std::sync::{Arc, Mutex, mpsc};
+use std::net::SocketAddr;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use tallyguard_channel::ProgramChannel;
 use tallyguard_enclave::channel;
@@ -88,11 +88,13 @@ fn boot() -> Result<FileServer, Error> {
     let files = Arc::new(FileSystem::open(volume.clone(), CommitPace::default())?);
     // If the device were closed before this process ends, the program's calls would fail.
     std::mem::forget(fuse.try_clone()?);
-    let server = FuseServer::new(files.clone(), user);
+    let inside = Arc::new(EnclosureLink::new(inside));
+    let link = inside.clone();
+    let read_call = Box::new(move |thread, offset| link.read_write(thread, offset));
+    let server = FuseServer::new(files.clone(), user, read_call);
     std::thread::Builder::new().spawn(move || server.serve(fuse, read_ahead.into()))?;
 
     let output = Arc::new(ProgramOutput::open(files.clone()));
-    let inside = Arc::new(EnclosureLink(Mutex::new(inside)));
     let (channel, link) = (ProgramChannel::new(&volume, "")?, inside.clone());
     let ports = (&plan.ports[..], Box::new(move |port| link.connect(port)) as _);
     let gate = ReplyGate::new(channel, files.acks(), callers, ports, output.clone());
@@ -128,7 +130,7 @@ impl FileServer {
                 };
                 is_end_expected = true;
                 // It fails only if the program has ended.
-                let _ = channel::send(&*inside.socket(), &order, &[]);
+                let _ = inside.tell(&order);
             }
         };
         let (acks, watched) = (files.acks(), files.acks());
@@ -174,39 +176,4 @@ fn keep_output(mut printed: File, output: &ProgramOutput) -> Result<(), Error> {
     }
     output.complete();
     Ok(())
-}
-
-/// The socket to the first process, which answers one order at a time.
-struct EnclosureLink(Mutex<OwnedFd>);
-
-impl EnclosureLink {
-    fn socket(&self) -> std::sync::MutexGuard<'_, OwnedFd> {
-        self.0.lock().expect("a panic exits")
-    }
-
-    /// Returns the program's output.
-    fn start(&self) -> io::Result<File> {
-        let socket = self.socket();
-        channel::send(&*socket, &EnclosureOrder::Start, &[])?;
-        let (ProgramStarted, [output, directory]) = channel::receive(&*socket)?;
-        // The mount now outlasts the program, so the connection never ends but by a fault.
-        std::mem::forget(directory);
-        Ok(output.into())
-    }
-
-    fn connect(&self, port: u16) -> io::Result<TcpStream> {
-        let socket = self.socket();
-        channel::send(&*socket, &EnclosureOrder::LendSocket, &[])?;
-        let (InnerSocket, [lent]) = channel::receive(&*socket)?;
-        drop(socket);
-        let address = SocketAddrV4::new(Ipv4Addr::LOCALHOST, port);
-        rustix::net::connect(&lent, &address)?;
-        let program = TcpStream::from(lent);
-        // With no listener, TCP can join a socket to itself, and that would keep the port from the program.
-        if program.local_addr()? == address.into() {
-            rustix::net::sockopt::set_socket_linger(&program, Some(Duration::ZERO))?;
-            return Err(io::ErrorKind::ConnectionRefused.into());
-        }
-        Ok(program)
-    }
 }

@@ -5,12 +5,15 @@
 //! unpacks the program's root, starts the program, and holds no key. When either ends, so does the launch.
 #![forbid(unsafe_code)]
 
+mod enclosure_link;
+mod exit_code;
 mod file_server;
 mod filter;
 mod first_process;
 mod orders;
 mod plan;
 mod unpacking;
+mod write_call;
 
 pub use file_server::AWAIT_READER;
 pub use plan::{MountArgs, MountPlan, PLAN_ENTRY};

@@ -1,6 +1,6 @@
 //! Who learns how a mounted program has ended.
 
-use super::{can_mount_with, child_beside, parent_of, shell_on};
+use super::{can_mount_with, child_beside, compiled, launch_of, parent_of, shell_on};
 use crate::support::{Dev, Program, run};
 use std::io::Write;
 use std::process::Command;
@@ -56,12 +56,42 @@ int main(void) {
 }
 "#;
 
-/// What a user of the host learns of the process that calls `go`. A client must be `told` the truth.
+const WAYS: &str = r#"
+#include <pthread.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+static void handler(void) { printf("handler;"); }
+static void quick(void) { fputs("quick;", stderr); }
+static void *fail(void *unused) { exit(9); }
+int main(int count, char **words) {
+    const char *way = words[1];
+    if (!strcmp(way, "exec")) execle(words[0], words[0], "return", NULL, (char *[]){NULL});
+    atexit(handler);
+    at_quick_exit(quick);
+    fputs("up\n", stderr);
+    while (access("/tmp/go", F_OK)) usleep(1000);
+    fputs("end:", stderr);
+    pthread_t other;
+    if (!strcmp(way, "thread") && !pthread_create(&other, 0, fail, 0)) pause();
+    if (!strcmp(way, "quick_exit")) quick_exit(9);
+    if (!strcmp(way, "_exit")) _exit(9);
+    if (!strcmp(way, "_Exit")) _Exit(9);
+    return 9;
+}
+"#;
+
+/// What a user of the host learns of the process that calls `go`.
 fn status_that_the_host_learns(script: &str, is_a_child: bool, told: &str) -> Option<i32> {
     let mesh = Dev::start(&["--nodes=3"]);
     let script = format!("go() {{ echo up; until [ -e /tmp/go ]; do :; done; }}; {script}");
-    let mut launch =
-        Program::start(&mut shell_on(&mesh, &mesh.scratch("disk"), &[], &script)).booted();
+    watch(&mut shell_on(&mesh, &mesh.scratch("disk"), &[], &script), is_a_child, told)
+}
+
+/// A client must be `told` the truth.
+fn watch(launch: &mut Command, is_a_child: bool, told: &str) -> Option<i32> {
+    let mut launch = Program::start(launch).booted();
     launch.process.await_error_line("up");
     let first = child_beside(parent_of(launch.pid()), launch.pid());
     let program = child_beside(first, 0);
@@ -78,12 +108,45 @@ fn status_that_the_host_learns(script: &str, is_a_child: bool, told: &str) -> Op
 }
 
 #[test]
-#[should_panic(expected = "the host has learnt the code")]
-fn known_issue_the_host_does_not_learn_the_programs_exit_code() {
-    let untried = "untried, so it may be that the host has learnt the code";
-    assert!(can_mount_with(&["python3"]), "{untried}");
+fn the_host_does_not_learn_the_programs_exit_code() {
+    if !can_mount_with(&["python3"]) {
+        return;
+    }
     let learnt = status_that_the_host_learns("go; (exit 7); exit $(($? + 1))", false, "status: 8");
-    assert_eq!(learnt.expect(untried), 0, "the host has learnt the code");
+    assert_eq!(learnt.unwrap_or(0), 0, "the host has learnt the code");
+}
+
+#[test]
+fn every_way_to_exit_through_the_c_library_hides_the_code_and_runs_its_handlers() {
+    if !can_mount_with(&["python3", "cc"]) {
+        return;
+    }
+    let mesh = Dev::start(&["--nodes=3"]);
+    let program = compiled(&mesh, WAYS, &[]);
+    let ways = [
+        ("return", "handler;"),
+        ("thread", "handler;"),
+        ("exec", "handler;"),
+        ("quick_exit", "quick;"),
+        ("_exit", ""),
+        ("_Exit", ""),
+    ];
+    for (way, printed) in ways {
+        let told = format!("end:{printed}tallyguard: the program has ended (exit status: 9)");
+        let learnt = watch(&mut launch_of(&mesh, &program, way), false, &told);
+        assert_eq!(learnt.unwrap_or(0), 0, "the host has learnt the code of {way}");
+    }
+}
+
+#[test]
+fn limit_the_host_learns_the_exit_code_of_a_static_program() {
+    if !can_mount_with(&["python3", "cc"]) {
+        return;
+    }
+    let mesh = Dev::start(&["--nodes=3"]);
+    let program = compiled(&mesh, WAYS, &["-static"]);
+    let learnt = watch(&mut launch_of(&mesh, &program, "return"), false, "status: 9");
+    assert!(learnt.is_none_or(|status| status == 9 << 8), "{learnt:?}");
 }
 
 #[test]
@@ -102,11 +165,6 @@ fn a_failing_exit_keeps_its_code_under_a_storm_of_signals() {
         return;
     }
     let mesh = Dev::start(&["--nodes=3"]);
-    let source = mesh.scratch("exits.c");
-    std::fs::write(&source, EXITS).unwrap();
-    let program = mesh.scratch("exits");
-    run(Command::new("cc").arg("-pthread").arg(&source).arg("-o").arg(&program)).ok();
-    let mut command = mesh.run_command(program.to_str().unwrap(), "files", &mesh.scratch("disk"));
-    let said = run(command.args(["--mount=/data", "--show-output", "--timeout=120"])).ok().stderr;
+    let said = run(&mut launch_of(&mesh, &compiled(&mesh, EXITS, &[]), "-")).ok().stderr;
     assert!(said.contains("wrong codes: 0 of main threads, 0 of others"), "{said}");
 }

@@ -10,10 +10,10 @@ mod redis;
 mod refusals;
 mod torn_writes;
 
-use crate::support::{Mesh, descendants};
+use crate::support::{Mesh, descendants, run};
 use std::io::Write;
 use std::net::{SocketAddr, TcpListener};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 /// Says aloud if this machine cannot mount, or lacks one of these programs.
@@ -60,6 +60,20 @@ fn shell_on(mesh: &Mesh, disk: &Path, tools: &[&str], script: &str) -> Command {
     command.args(["--mount", "/data", "--show-output", "--timeout", "120"]);
     command.args(tools.iter().map(|tool| format!("--file=/usr/bin/{tool}")));
     command.args(["--", "-c", script]);
+    command
+}
+
+/// Of this source in C.
+fn compiled(mesh: &Mesh, text: &str, flags: &[&str]) -> PathBuf {
+    let (source, program) = (mesh.scratch("program.c"), mesh.scratch("program"));
+    std::fs::write(&source, text).unwrap();
+    run(Command::new("cc").arg("-pthread").args(flags).arg(&source).arg("-o").arg(&program)).ok();
+    program
+}
+
+fn launch_of(mesh: &Mesh, program: &Path, argument: &str) -> Command {
+    let mut command = mesh.run_command(program.to_str().unwrap(), "files", &mesh.scratch("disk"));
+    command.args(["--mount=/data", "--show-output", "--timeout=120", "--", argument]);
     command
 }
 

@@ -1,7 +1,7 @@
 //! Writes that are cut short, and Redis on a log that ends in the middle of a transaction.
 
 use super::manual::writing_of_start_redis;
-use super::{HeldPort, can_mount_with, shell_on};
+use super::{HeldPort, can_mount_with, compiled, launch_of, shell_on};
 use crate::support::{Dev, Program, Signal, eventually, freeze, run, signal};
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -61,7 +61,8 @@ fn the_guides_redis_keeps_the_writes_after_a_torn_transaction() {
 
 const BARE_REDIS: [&str; 6] = ["--appendonly", "yes", "--appendfsync", "always", "--save", ""];
 
-/// A mesh whose volume has only the first piece of Redis's last write. None if the pauses were too short for that.
+/// A mesh whose volume has the first piece of Redis's last write, though Redis was killed before it could send
+/// another. None if the pauses were too short for that.
 fn after_a_cut(is_rewritten: bool, length: usize, pause: Duration) -> Option<Dev> {
     let mesh = Dev::start(&["--nodes=3"]);
     let (mut launch, port) = launch(&mesh, "redis-server", &BARE_REDIS);
@@ -87,26 +88,27 @@ fn after_a_cut(is_rewritten: bool, length: usize, pause: Duration) -> Option<Dev
     signal(launch.pid(), Signal::KILL);
     launch.finish();
 
-    let end = "tail --quiet --bytes=10 appendonlydir/*.incr.aof";
+    let end = "tail --quiet --bytes=40 appendonlydir/*.incr.aof";
     let end = run(&mut shell_on(&mesh, &mesh.scratch("disk"), &["tail"], end)).ok().stderr;
     end.contains("xxxxxxxxxx").then_some(mesh)
 }
 
-/// The log that a rewrite begins is not opened to append, so the kernel splits even a short write to it.
+/// The log that a rewrite begins is not opened to append.
 #[test]
-#[should_panic(expected = "Redis has lost a write")]
-fn known_issue_redis_by_itself_keeps_its_writes_though_only_a_piece_of_one_is_saved() {
-    let redis_7_0 = "\"$(redis-server --version | grep -q v=7.0 && echo redis-server)\"";
-    let can_try = can_mount_with(&[&TOOLS[..], &[redis_7_0]].concat());
-    assert!(can_try, "untried, so it may be that Redis has lost a write");
-    let last = [(false, 3_000_000), (true, 6000)].map(|(is_rewritten, length)| {
-        let pauses = [250, 500, 1000, 2000, 4000].map(Duration::from_millis);
-        let mesh = pauses.into_iter().find_map(|pause| after_a_cut(is_rewritten, length, pause));
-        let mesh = mesh.expect("no piece was saved alone");
-        assert_eq!(answers(&mesh, "redis-server", &BARE_REDIS, "incr attempts"), "2\n");
-        answers(&mesh, "redis-server", &BARE_REDIS, "get attempts\nexists half long")
-    });
-    assert_eq!(last, ["2\n0\n"; 2], "Redis has lost a write");
+fn redis_by_itself_keeps_its_writes_though_it_is_killed_after_a_piece_of_one() {
+    if !can_mount_with(&TOOLS) {
+        return;
+    }
+    let last =
+        [(false, 3_000_000), (true, 6000), (true, 15_000_000)].map(|(is_rewritten, length)| {
+            let pauses = [250, 500, 1000, 2000, 4000].map(Duration::from_millis);
+            let mesh =
+                pauses.into_iter().find_map(|pause| after_a_cut(is_rewritten, length, pause));
+            let mesh = mesh.expect("no piece was saved");
+            assert_eq!(answers(&mesh, "redis-server", &BARE_REDIS, "incr attempts"), "2\n");
+            answers(&mesh, "redis-server", &BARE_REDIS, "get attempts\nexists half long")
+        });
+    assert_eq!(last, ["2\n2\n"; 3], "Redis has lost a write");
 }
 
 #[test]
@@ -123,7 +125,7 @@ fn the_part_that_a_killed_writer_has_left_is_still_there_at_the_next_launch() {
         size.expect(&said).0.parse::<u64>().unwrap()
     };
     let shown = size_after(
-        r#"perl -e 'open F, ">>spool"; $child = fork or exit !syswrite F, "x" x 3e8;
+        r#"perl -e 'open F, ">>spool"; open R, "spool"; $child = fork or exit !syswrite F, "x" x 3e8;
             select undef, undef, undef, 0.001 until -s F > 2e6; kill 9, $child; wait'"#,
     );
     assert!((2_000_000..300_000_000).contains(&shown), "the write was not cut: {shown}");
@@ -153,6 +155,34 @@ fn a_write_that_has_returned_short_keeps_its_part() {
     assert!(sizes.contains("faulted 2097152\nlimited 2097152\n"), "{sizes}");
 }
 
+/// The file server fetches such a write from the program's memory, and must not make it longer than the kernel does.
+#[test]
+fn the_programs_own_long_writes_leave_just_what_they_report() {
+    if !can_mount_with(&["perl"]) {
+        return;
+    }
+    let mesh = Dev::start(&["--nodes=3"]);
+    let shell = |script: &str| {
+        run(&mut shell_on(&mesh, &mesh.scratch("disk"), &["perl", "stat"], script)).ok().stderr
+    };
+    let (map, protect, write) = (libc::SYS_mmap, libc::SYS_mprotect, libc::SYS_write);
+    let (access, kind) = (libc::PROT_READ, libc::MAP_PRIVATE | libc::MAP_ANON | libc::MAP_POPULATE);
+    let said = shell(&format!(
+        r#"ulimit -f 20480; exec perl -e '$SIG{{XFSZ}} = "IGNORE"; $| = 1;
+            open F, ">faulted"; $at = syscall {map}, 0, 3 << 20, {access}, {kind}, -1, 0;
+            syscall {protect}, $at + (2 << 20), 1 << 20, 0;
+            print syscall({write}, fileno F, $at, 3 << 20), ",";
+            open F, ">limited"; print syswrite(F, "x" x 9e6), "," for 1..3;
+            open F, ">over"; syswrite F, "a" x 17e6; sysseek F, 5, 0; syswrite F, "b" x 5e6'"#
+    ));
+    assert!(said.contains("-1,9000000,9000000,2971520,"), "{said}");
+    let found = shell(
+        r#"stat -c '%n %s' faulted limited
+        perl -e 'open F, "over"; print "same" if <F> eq "a" x 5 . "b" x 5e6 . "a" x (12e6 - 5)'"#,
+    );
+    assert!(found.contains("faulted 0\nlimited 20971520\nsame"), "{found}");
+}
+
 #[test]
 fn limit_redis_by_itself_loses_the_writes_after_a_torn_transaction() {
     let redis_7_0 = "$(redis-server --version | grep -q v=7.0 && echo redis-server)";
@@ -162,3 +192,36 @@ fn limit_redis_by_itself_loses_the_writes_after_a_torn_transaction() {
     let mesh = Dev::start(&["--nodes=3"]);
     assert_eq!(after_a_torn_transaction(&mesh, "redis-server", &BARE_REDIS), "1\n0\n");
 }
+
+/// The program keeps a byte of a mapped page changing, so the kernel writes that page back around each write.
+#[test]
+fn a_mapped_page_does_not_undo_a_write_through_another_descriptor() {
+    if !can_mount_with(&["cc"]) {
+        return;
+    }
+    let mesh = Dev::start(&["--nodes=3"]);
+    let said = run(&mut launch_of(&mesh, &compiled(&mesh, MAP_AND_WRITE, &[]), "-")).ok().stderr;
+    assert!(said.contains("undone: 0 of 3000"), "{said}");
+}
+
+const MAP_AND_WRITE: &str = r#"
+#include <fcntl.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <sys/mman.h>
+#include <unistd.h>
+static volatile int *page;
+static void *count(void *unused) { for (;;) page[0]++; }
+int main(void) {
+    int both = open("file", O_RDWR | O_CREAT, 0600), only = open("file", O_WRONLY), undone = 0;
+    if (ftruncate(both, 4096)) return 1;
+    page = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, both, 0);
+    pthread_t other;
+    pthread_create(&other, 0, count, 0);
+    for (int turn = 1; turn <= 3000; turn++) {
+        if (pwrite(only, &turn, sizeof turn, 400) != sizeof turn) return 1;
+        undone += page[100] != turn;
+    }
+    printf("undone: %d of 3000\n", undone);
+}
+"#;

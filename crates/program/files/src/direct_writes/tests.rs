@@ -1,4 +1,4 @@
-//! Appends through a real mount.
+//! Direct writes through a real mount.
 
 use crate::{CommitPace, FileSystem, FuseServer};
 use rustix::fs::OFlags;
@@ -17,7 +17,9 @@ fn with_a_mount(test: impl FnOnce(&Path, &FileSystem, &Volume)) {
     let pace = CommitPace { interval: Duration::from_secs(3600), ..CommitPace::default() };
     let files = Arc::new(FileSystem::open(volume.pipelined().clone(), pace).unwrap());
     let folder = tempfile::tempdir().unwrap();
-    let _mounted = match FuseServer::new(files.clone(), 0).mount(folder.path()) {
+    let _mounted = match FuseServer::new(files.clone(), 0, Box::new(|_, _| Ok(None)))
+        .mount(folder.path())
+    {
         Ok(session) => session.spawn().unwrap(),
         Err(why) => return writeln!(std::io::stderr(), "SKIPPED: cannot mount: {why}").unwrap(),
     };
@@ -31,17 +33,35 @@ fn appender(path: &Path, flags: OFlags) -> File {
 
 /// A crash keeps each change whole or not at all.
 #[test]
-fn an_append_across_pages_is_one_change() {
-    with_a_mount(|path, files, _| {
-        let (mut log, mut whole) = (appender(path, OFlags::empty()), Vec::new());
-        for (length, is_synced) in [(4000, true), (200, true), (9000, false), (1_000_000, true)] {
-            let (before, bytes) = (files.last_change(), vec![length as u8 | 1; length]);
-            log.write_all(&bytes).unwrap();
-            assert_eq!(files.last_change(), before + 1, "{length} bytes");
-            whole.extend(bytes);
-            is_synced.then(|| log.sync_data().unwrap());
+fn a_write_across_pages_is_one_change() {
+    for appends in [true, false] {
+        with_a_mount(|path, files, _| {
+            let mut log = File::options().write(true).append(appends).open(path).unwrap();
+            let mut whole = Vec::new();
+            for (length, is_synced) in [(4000, true), (200, true), (9000, false), (1_000_000, true)]
+            {
+                let (before, bytes) = (files.last_change(), vec![length as u8 | 1; length]);
+                log.write_all(&bytes).unwrap();
+                assert_eq!(files.last_change(), before + 1, "{length} bytes");
+                whole.extend(bytes);
+                is_synced.then(|| log.sync_data().unwrap());
+            }
+            assert!(fs::read(path).unwrap() == whole);
+        });
+    }
+}
+
+#[test]
+fn a_reader_sees_an_overwrite_of_what_it_has_cached() {
+    with_a_mount(|path, _, _| {
+        let writer = File::options().write(true).open(path).unwrap();
+        writer.write_all_at(&[1; 9000], 0).unwrap();
+        let (reader, mut read) = (File::open(path).unwrap(), [0; 200]);
+        for byte in 2..100 {
+            writer.write_all_at(&[byte; 200], 4000).unwrap();
+            reader.read_exact_at(&mut read, 4000).unwrap();
+            assert_eq!(read, [byte; 200]);
         }
-        assert!(fs::read(path).unwrap() == whole);
     });
 }
 
