@@ -25,6 +25,8 @@ use tallyguard_protocol::planted::Bug;
 
 /// A log is checked only once it has all come. So a longer one is fetched only if two zones name it.
 const MOST_ON_ONE_STORES_WORD: u64 = 64 << 20;
+/// Two seconds.
+const TICKS_FOR_A_SECOND_RECEIPT: u32 = 8;
 
 pub(super) struct HeadSearch {
     head: Digest,
@@ -37,6 +39,8 @@ pub(super) struct HeadSearch {
     disputes: Disputes,
     /// Some bytes have come since the last tick.
     is_fetching: bool,
+    /// Those in which some store's receipt has stood.
+    ticks_with_a_receipt: u32,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -65,6 +69,7 @@ impl HeadSearch {
             changed_zones: BTreeMap::new(),
             disputes: Disputes::default(),
             is_fetching: false,
+            ticks_with_a_receipt: 0,
         }
     }
 
@@ -80,6 +85,7 @@ impl HeadSearch {
 
     /// Returns whether the time since the last tick was well spent, so that it does not count towards a timeout.
     pub fn tick(&mut self) -> bool {
+        self.ticks_with_a_receipt += u32::from(self.has_a_receipt());
         std::mem::take(&mut self.is_fetching) | self.disputes.tick()
     }
 
@@ -113,6 +119,10 @@ impl HeadSearch {
 
     fn those(&self, is_in: impl Fn(StoreStanding) -> bool) -> StoreSet {
         self.standings.iter().filter(|it| is_in(*it.1)).map(|it| *it.0).collect()
+    }
+
+    fn has_a_receipt(&self) -> bool {
+        self.standings.values().any(|it| matches!(it, StoreStanding::Holds(_)))
     }
 
     fn lacking(&self, why: Shortfall) -> StoreSet {
@@ -204,8 +214,14 @@ impl HeadSearch {
     }
 
     /// The owner has written since, so a later head may fare better. What is on its way is of use for that too.
+    ///
+    /// But a store that the owner skips is always behind, and gives this head's receipt once it has fetched a later one.
     fn is_passed(&self) -> Option<Error> {
-        let is_passed = !self.lacking(Shortfall::Passed).is_empty() && self.fetches.is_empty();
+        let may_get_a_second =
+            self.has_a_receipt() && self.ticks_with_a_receipt < TICKS_FOR_A_SECOND_RECEIPT;
+        let is_passed = !self.lacking(Shortfall::Passed).is_empty()
+            && self.fetches.is_empty()
+            && !may_get_a_second;
         is_passed.then_some(Error::Unavailable(Stall::Contested))
     }
 
