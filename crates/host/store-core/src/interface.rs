@@ -126,7 +126,7 @@ pub(crate) enum JobPurpose {
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum DiskTask {
-    Open,
+    Open { takes_a_turn: bool },
     Label,
     Note,
     Look,
@@ -134,8 +134,8 @@ pub(crate) enum DiskTask {
     Name(FileName),
     KeepProof(FileName),
     Chore,
-    Fetch,
-    Install,
+    Fetch(u64),
+    Install(u64),
     Remove,
     Erase,
     Serve { link: LinkNumber, id: u64, file: FileName, length: u32 },

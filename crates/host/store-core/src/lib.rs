@@ -16,6 +16,7 @@ mod manifests;
 mod memory_shelf;
 mod pass;
 mod peers;
+mod reads;
 mod replica;
 mod room;
 mod shelf;

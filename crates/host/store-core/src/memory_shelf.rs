@@ -232,8 +232,8 @@ impl MemoryDirectory {
                 self.files.insert(FileSlot::Named(*file), bytes);
                 self.hashed.insert(*file);
             }
-            VolumeOp::Splice(log, offset) => {
-                let bytes = self.files.remove(&FileSlot::Fetched).ok_or(ErrorKind::NotFound)?;
+            VolumeOp::Splice(draft, log, offset) => {
+                let bytes = self.files.remove(draft).ok_or(ErrorKind::NotFound)?;
                 self.write(FileSlot::Named(*log), *offset, &[bytes.into()])?;
             }
             VolumeOp::KeepProof(log) => {
@@ -246,7 +246,7 @@ impl MemoryDirectory {
             VolumeOp::Erase => unreachable!("the shelf erases a directory"),
         }
         Ok(match *op {
-            VolumeOp::Write { slot: FileSlot::Named(log), .. } | VolumeOp::Splice(log, ..)
+            VolumeOp::Write { slot: FileSlot::Named(log), .. } | VolumeOp::Splice(_, log, _)
                 if self.touched.remove(&log) =>
             {
                 ShelfReply::Touched(log)

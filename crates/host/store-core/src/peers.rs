@@ -1,14 +1,17 @@
 //! The link that a store keeps to each store with which it shares a volume.
 
 use crate::StoreOutput;
+use crate::reads::PeerReads;
 use crate::wake::NextWake;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tallyguard_copies::ToStore;
-use tallyguard_protocol::ids::{PublicKey, VolumeId};
+use tallyguard_protocol::ids::PublicKey;
 
 /// How long a peer has to finish a handshake, or to answer.
 pub(crate) const PEER_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a peer that has failed is asked last.
+const DISGRACE: Duration = Duration::from_secs(60);
 const PING_INTERVAL: Duration = Duration::from_secs(5);
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
@@ -16,8 +19,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 #[derive(Debug, Default)]
 pub(crate) struct PeerStores {
     stores: BTreeMap<PublicKey, PeerStore>,
-    /// The volume of each read that a peer has yet to answer.
-    pub reads: BTreeMap<u64, VolumeId>,
+    pub reads: PeerReads,
     /// Whether a link has come up or gone down since the volumes were last told.
     pub have_changed: bool,
     pub wake_at: Duration,
@@ -79,6 +81,7 @@ impl PeerStores {
     pub fn drop_the_unwanted(&mut self, out: &mut VecDeque<StoreOutput>) {
         let is_unwanted = |_: &_, peer: &mut PeerStore| !std::mem::take(&mut peer.is_wanted);
         for (machine, peer) in self.stores.extract_if(.., is_unwanted) {
+            self.reads.forget(machine);
             if peer.link != PeerLinkStage::Down {
                 out.push_back(StoreOutput::HangUp(machine));
             }
@@ -108,8 +111,8 @@ impl PeerStores {
     }
 
     /// When it last stalled a fetch or gave wrong bytes. Others are asked first.
-    pub fn failed_at(&self, machine: PublicKey) -> Option<Duration> {
-        self.stores.get(&machine)?.failed_at
+    pub fn failed_lately(&self, machine: PublicKey, now: Duration) -> Option<Duration> {
+        self.stores.get(&machine)?.failed_at.filter(|at| now < *at + DISGRACE)
     }
 
     pub fn blame(&mut self, machine: PublicKey, now: Duration) {
@@ -137,6 +140,7 @@ impl PeerStores {
 
     pub fn went_down(&mut self, machine: PublicKey, now: Duration) {
         if let Some(peer) = self.stores.get_mut(&machine) {
+            self.reads.forget(machine);
             self.have_changed |= peer.go_down(now);
             self.wake_at = self.wake_at.min(peer.deadline);
         }
@@ -164,6 +168,7 @@ impl PeerStores {
                     }
                     PeerLinkStage::Dialling | PeerLinkStage::Pinged => {
                         out.push_back(StoreOutput::HangUp(machine));
+                        self.reads.forget(machine);
                         self.have_changed |= peer.go_down(now);
                     }
                 }

@@ -66,8 +66,8 @@ pub enum VolumeOp {
     NoteSound(FileName),
     /// Takes that back, since it has failed its hash.
     NoteDamaged(FileName),
-    /// Copies the whole fetched draft into a log at this offset as `Write` would, and removes the draft.
-    Splice(FileName, u64),
+    /// Copies a whole draft into a log at this offset as `Write` would, and removes the draft.
+    Splice(FileSlot, FileName, u64),
     /// Gives a log a second name, durably, unless it has one. Only `Erase` removes that.
     KeepProof(FileName),
     /// Removes those of the files that exist. It needs no sync.
@@ -83,8 +83,8 @@ pub enum FileSlot {
     Named(FileName),
     /// The draft of a checkpoint or a segment that its owner is sending.
     Arriving(FileName),
-    /// The draft of whatever is being fetched from a peer.
-    Fetched,
+    /// The draft of what one peer gives. No two have the same number.
+    Fetched(u64),
 }
 
 /// What an operation that succeeds gives back.
@@ -146,7 +146,7 @@ impl ShelfOp {
         match op {
             VolumeOp::Open(_) | VolumeOp::Label(_) => 3,
             VolumeOp::Write { slot: FileSlot::Named(_), offset: 0, .. } => 2,
-            VolumeOp::Splice(_, 0) => 2,
+            VolumeOp::Splice(.., 0) => 2,
             VolumeOp::Name(_, file) if file.is_segment() => 2,
             VolumeOp::Write { .. }
             | VolumeOp::Name(..)

@@ -19,7 +19,10 @@ pub(crate) struct Surroundings {
     pub now: Duration,
     pub outputs: VecDeque<StoreOutput>,
     pub peers: PeerStores,
+    /// For reading and fetching whole files.
     pub turns: ChoreTurns,
+    /// For opening directories that nobody waits for, so that no append waits behind thousands.
+    pub openings: ChoreTurns,
     pub fitness: Fitness,
     pub totals: StoreTotals,
     /// The sum of the quotas of the volumes that the store keeps.
@@ -63,6 +66,7 @@ impl Surroundings {
             outputs: VecDeque::new(),
             peers: PeerStores::default(),
             turns: ChoreTurns::default(),
+            openings: ChoreTurns::default(),
             fitness: Fitness::default(),
             totals: StoreTotals::default(),
             reserved: 0,

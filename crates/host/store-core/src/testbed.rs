@@ -67,9 +67,26 @@ struct FleetStore {
     tick_at: Duration,
     stalled_until: Duration,
     lies: bool,
+    /// What it sends to its peers passes the first, and what they send it the second.
+    wires: [FleetWire; 2],
     /// The links that it has accepted, and the store that dialled each, if one did.
     accepted: BTreeMap<LinkNumber, Option<usize>>,
     dialled: BTreeMap<usize, LinkNumber>,
+}
+
+#[derive(Debug, Default)]
+struct FleetWire {
+    bytes_a_second: Option<u32>,
+    free_at: Duration,
+}
+
+impl FleetWire {
+    /// When bytes that come at `at` have passed.
+    fn carry(&mut self, bytes: u32, at: Duration) -> Duration {
+        let Some(rate) = self.bytes_a_second else { return at };
+        self.free_at = self.free_at.max(at) + Duration::from_secs(bytes.into()) / rate;
+        self.free_at
+    }
 }
 
 #[derive(Debug)]
@@ -137,7 +154,7 @@ impl StoreFleet {
     pub fn add(&mut self, now: Duration, settings: CoreSettings) -> usize {
         let store = self.stores.len();
         self.by_machine.insert(settings.machine, store);
-        let (core, shelf, stalled_until, lies, accepted, dialled) = Default::default();
+        let (core, shelf, stalled_until, lies, wires, accepted, dialled) = Default::default();
         let tick_at = Duration::MAX;
         self.stores.push(FleetStore {
             settings,
@@ -146,6 +163,7 @@ impl StoreFleet {
             tick_at,
             stalled_until,
             lies,
+            wires,
             accepted,
             dialled,
         });
@@ -212,6 +230,16 @@ impl StoreFleet {
     /// No job of the store's disk ends before `until`.
     pub fn stall_disk(&mut self, store: usize, until: Duration) {
         self.stores[store].stalled_until = until;
+    }
+
+    /// Limits the bytes of files that a store sends to all its peers in a second.
+    pub fn limit_sending(&mut self, store: usize, bytes_a_second: u32) {
+        self.stores[store].wires[0].bytes_a_second = Some(bytes_a_second);
+    }
+
+    /// The same for those that it receives.
+    pub fn limit_receiving(&mut self, store: usize, bytes_a_second: u32) {
+        self.stores[store].wires[1].bytes_a_second = Some(bytes_a_second);
     }
 
     /// While it lies, the store changes a byte in each piece of a file that it gives a peer.
@@ -328,7 +356,16 @@ impl StoreFleet {
 
     fn send(&mut self, from: usize, to: usize, event: FleetEvent) {
         if !self.cuts.contains(&(from, to)) && self.core(to).is_some() {
-            self.schedule(self.now + self.delays.network, to, event);
+            let bytes = match &event {
+                FleetEvent::OnDialled(
+                    ..,
+                    StoreInput::FromPeer { message: FromStore::Bytes { bytes, .. }, .. },
+                ) => bytes.len() as u32,
+                _ => 0,
+            };
+            let sent_at = self.stores[from].wires[0].carry(bytes, self.now);
+            let at = self.stores[to].wires[1].carry(bytes, sent_at);
+            self.schedule(at + self.delays.network, to, event);
         }
     }
 

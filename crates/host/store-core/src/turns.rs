@@ -1,13 +1,12 @@
-//! Limits how many volumes read or fetch whole files at once, which bounds the memory that they take.
+//! Limits how many volumes do something at once, which bounds their memory and their share of the disk.
 
 use std::collections::{BTreeMap, VecDeque};
-use tallyguard_copies::MAX_READ_BYTES;
 use tallyguard_protocol::ids::VolumeId;
 use tallyguard_protocol::planted::Size;
 
 const TURNS: usize = 16;
-/// What a chore reads at a time. All turns together stay within what a peer allows a link.
-pub(crate) const CHORE_PIECE: Size = Size { usual: MAX_READ_BYTES / TURNS, shrunk: 300 };
+/// The most that a chore reads at a time.
+pub(crate) const CHORE_PIECE: Size = Size { usual: 512 << 10, shrunk: 300 };
 
 #[derive(Debug, Default)]
 pub(crate) struct ChoreTurns {

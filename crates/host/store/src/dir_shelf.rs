@@ -123,7 +123,7 @@ fn name_of(slot: FileSlot) -> String {
     match slot {
         FileSlot::Named(file) => file.to_string(),
         FileSlot::Arriving(file) => format!("{file}{DRAFT_SUFFIX}"),
-        FileSlot::Fetched => format!("fetched{DRAFT_SUFFIX}"),
+        FileSlot::Fetched(number) => format!("fetched-{number}{DRAFT_SUFFIX}"),
     }
 }
 
@@ -245,7 +245,7 @@ impl Shelf for DirShelf {
             VolumeOp::Name(draft, file) => opened()?.name(*draft, *file)?,
             VolumeOp::NoteSound(file) => opened()?.note_check(*file, true)?,
             VolumeOp::NoteDamaged(file) => opened()?.note_check(*file, false)?,
-            VolumeOp::Splice(log, offset) => return opened()?.splice(*log, *offset),
+            VolumeOp::Splice(draft, log, offset) => return opened()?.splice(*draft, *log, *offset),
             VolumeOp::KeepProof(log) => opened()?.keep_proof(*log)?,
             VolumeOp::Remove(slots) => opened()?.remove(slots)?,
             VolumeOp::Erase => self.erase(*volume)?,
@@ -458,8 +458,8 @@ impl VolumeShelf {
         self.dir.rename(&draft, CHECKED)
     }
 
-    fn splice(&self, log: FileName, offset: u64) -> io::Result<ShelfReply> {
-        let draft = self.dir.open(&name_of(FileSlot::Fetched))?;
+    fn splice(&self, slot: FileSlot, log: FileName, offset: u64) -> io::Result<ShelfReply> {
+        let draft = self.dir.open(&name_of(slot))?;
         let reply = self.write(FileSlot::Named(log), offset, |mut file, _| {
             file.seek(SeekFrom::Start(offset))?;
             while io::copy(&mut (&draft).take(SPLICE_PIECE), &mut file)? == SPLICE_PIECE {
@@ -467,7 +467,7 @@ impl VolumeShelf {
             }
             Ok(())
         })?;
-        self.remove(&[FileSlot::Fetched]).and(Ok(reply))
+        self.remove(&[slot]).and(Ok(reply))
     }
 
     fn keep_proof(&self, log: FileName) -> io::Result<()> {

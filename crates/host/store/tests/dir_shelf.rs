@@ -193,7 +193,7 @@ fn a_log_that_was_changed_or_removed_takes_no_append() {
 fn opening_removes_drafts_and_erasing_leaves_nothing() {
     let root = tempfile::tempdir().unwrap();
     let (shelf, _) = OpenShelf::at(root.path());
-    for slot in [FileSlot::Arriving(SEGMENT), FileSlot::Fetched, FileSlot::Named(LOG)] {
+    for slot in [FileSlot::Arriving(SEGMENT), FileSlot::Fetched(1), FileSlot::Named(LOG)] {
         shelf.write(slot, 0).unwrap();
     }
     let (shelf, _) = OpenShelf::at(root.path());
@@ -217,12 +217,12 @@ fn whatever_stands_in_a_files_place_is_set_aside() {
     strays[1](&dir);
     OpenShelf::at(root.path());
     for put in strays {
-        for name in [&LOG.to_string(), "manifests", "fetched.draft"] {
+        for name in [&LOG.to_string(), "manifests", "fetched-1.draft"] {
             _ = fs::remove_file(dir.join(name));
             put(&dir.join(name));
         }
         let (shelf, _) = OpenShelf::at(root.path());
-        for slot in [FileSlot::Fetched, FileSlot::Named(LOG)] {
+        for slot in [FileSlot::Fetched(1), FileSlot::Named(LOG)] {
             shelf.write(slot, 0).unwrap();
         }
         assert_eq!(shelf.touched(VolumeOp::Look), []);

@@ -3,7 +3,7 @@
 //! One rule repairs lag, an empty or old disk, and rot: whatever the head needs, or a state that awaits a
 //! receipt, is checked if the store may have it, and otherwise fetched.
 
-use super::fetch::{Fetch, FetchTarget};
+use super::fetch::FetchTarget;
 use super::files::{Doubt, FileProof, KeptFile, ScanStart};
 use super::log_index::LogIndex;
 use super::{DiskTask, Replica};
@@ -25,7 +25,6 @@ const LONGEST_PAUSE_WHILE_LINKED: Duration = Duration::from_secs(1);
 pub(super) enum VolumeChore {
     Scan { log: FileName, index: Box<LogIndex>, ahead: Box<LogScanner> },
     Check { listed: Listed, check: Box<FileCheck>, doubt: Option<Doubt> },
-    Fetch(Box<Fetch>),
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -63,13 +62,6 @@ impl MendingRounds {
     }
 }
 
-fn round_key(target: FetchTarget) -> Option<FileName> {
-    match target {
-        FetchTarget::Head(_) => None,
-        FetchTarget::File(listed) => Some(listed.file),
-    }
-}
-
 impl Replica {
     pub fn peers_changed(&mut self) {
         self.mending.hurry();
@@ -94,29 +86,27 @@ impl Replica {
         self.doubt() == Some(Doubt::Suspected)
     }
 
-    pub(super) fn fetch(&mut self) -> Option<&mut Fetch> {
-        match &mut self.chore {
-            Some(VolumeChore::Fetch(fetch)) => Some(fetch),
-            _ => None,
-        }
-    }
-
-    pub(super) fn chore_file(&self) -> Option<FileName> {
-        match self.chore.as_ref()? {
-            VolumeChore::Scan { log, .. } => Some(*log),
-            VolumeChore::Check { listed, .. } => Some(listed.file),
-            VolumeChore::Fetch(fetch) => fetch.file(),
+    pub(super) fn is_in_a_chore(&self, file: FileName) -> bool {
+        match &self.chore {
+            Some(VolumeChore::Scan { log, .. }) => *log == file,
+            Some(VolumeChore::Check { listed, .. }) => listed.file == file,
+            None => self.fetches.has(file),
         }
     }
 
     /// Whether appends to the file must wait.
     pub(super) fn chore_locks(&self, file: FileName) -> bool {
-        let is_changing = match &self.chore {
-            Some(VolumeChore::Scan { .. }) => true,
-            Some(VolumeChore::Fetch(fetch)) => fetch.is_installing(),
-            _ => false,
-        };
-        is_changing && self.chore_file() == Some(file)
+        matches!(self.chore, Some(VolumeChore::Scan { log, .. }) if log == file)
+            || self.fetches.is_installing(file)
+    }
+
+    fn has_a_waiting_launch(&self) -> bool {
+        self.launches.values().any(|it| it.is_waiting())
+    }
+
+    /// Whether a write or a boot may be waiting for its chores.
+    pub(super) fn is_awaited(&self) -> bool {
+        !self.owed.is_empty() || self.launches.values().any(|it| it.is_waiting() || it.is_owner())
     }
 
     pub(super) fn is_writing(&self, file: FileName) -> bool {
@@ -125,15 +115,23 @@ impl Replica {
 
     pub(super) fn do_chores(&mut self, around: &mut Surroundings, wake: &mut NextWake) {
         loop {
-            self.advance_fetch(around, wake);
+            self.advance_fetches(around, wake);
             // A late removal must not take a file that has been fetched since.
             if self.chore.is_some() || self.is_removing {
                 return;
             }
+            if !self.fetches.is_empty() {
+                let Some(target) = self.next_fetch_beside(wake) else { return };
+                self.begin(NextChore::Fetch(target), around);
+                continue;
+            }
             let Some(next) = self.next_chore(around, wake) else { return };
-            let is_urgent =
-                !self.owed.is_empty() || self.launches.values().any(|it| it.is_waiting());
-            if !around.turns.take(self.id, is_urgent) {
+            // A rehash is never urgent merely since the owner runs.
+            let is_urgent = !self.owed.is_empty()
+                || self.has_a_waiting_launch()
+                || !self.is_whole && self.is_awaited();
+            self.has_turn = around.turns.take(self.id, is_urgent);
+            if !self.has_turn {
                 return;
             }
             self.begin(next, around);
@@ -156,29 +154,65 @@ impl Replica {
         self.next_rehash()
     }
 
-    /// What the owner waits for comes first.
-    fn lacks(&self) -> Vec<FetchTarget> {
-        let mut lacks = Vec::new();
-        let mut add = |digest: Digest, log: FetchTarget| match self.files.find(digest) {
-            None => lacks.push(log),
-            Some(needs) => {
-                let files = needs.inventory.files.iter().copied();
-                lacks.extend(files.filter(|it| !self.files.holds(*it)).map(FetchTarget::File));
-            }
+    /// Another file for the fetches that are under way, unless some other chore should come first.
+    fn next_fetch_beside(&self, wake: &mut NextWake) -> Option<FetchTarget> {
+        if !self.fetches.has_room() || self.files.iter().any(|it| it.1.unread.is_some()) {
+            return None;
+        }
+        let lacks = self.lacks();
+        let is_new = |it: &&FetchTarget| {
+            !self.mending.tried.contains(&it.file())
+                && !it.file().is_some_and(|file| self.fetches.has(file))
         };
+        let next = lacks.iter().filter(is_new).find(|it| !self.is_arriving(**it, wake))?;
+        (!next.is_a_log() && lacks.iter().all(|it| self.may_have(it).is_none())).then_some(*next)
+    }
+
+    /// What the owner waits for comes first, unless a boot waits for the head.
+    pub(super) fn lacks(&self) -> Vec<FetchTarget> {
         let (states, files) = self
             .owed
             .iter()
             .map(|it| it.1)
             .partition::<Vec<_>, _>(|it| it.file.kind == FileKind::Log);
+        let mut lacks = Vec::from_iter(
+            files.into_iter().filter(|it| !self.files.holds(*it)).map(FetchTarget::File),
+        );
         if let Some(&log) = states.first() {
-            add(Digest(log.hash.0), FetchTarget::File(log));
+            lacks.extend(self.lacks_of(Digest(log.hash.0), FetchTarget::File(log)));
         }
-        if let Some(head) = self.heads.digest().filter(|_| !self.is_whole && self.is_holder()) {
-            add(head, FetchTarget::Head(head));
-        }
-        let files = files.into_iter().filter(|it| !self.files.holds(*it));
-        files.map(FetchTarget::File).chain(lacks).collect()
+        let at = if self.has_a_waiting_launch() { 0 } else { lacks.len() };
+        lacks.splice(at..at, self.lacks_of_the_head());
+        lacks
+    }
+
+    fn lacks_of_the_head(&self) -> Vec<FetchTarget> {
+        let head = self.heads.digest().filter(|_| !self.is_whole && self.is_holder());
+        head.map_or(Vec::new(), |head| self.lacks_of(head, FetchTarget::Head(head)))
+    }
+
+    fn lacks_of(&self, digest: Digest, log: FetchTarget) -> Vec<FetchTarget> {
+        let Some(needs) = self.files.find(digest) else { return vec![log] };
+        let files = needs.inventory.files.iter().copied();
+        files.filter(|it| !self.files.holds(*it)).map(FetchTarget::File).collect()
+    }
+
+    /// Whether a long fetch should go on. What only the owner has named must not keep a boot from the head.
+    pub(super) fn still_wants(&self, target: FetchTarget) -> bool {
+        let for_a_boot = Some(self.lacks_of_the_head())
+            .filter(|it| !it.is_empty() && self.has_a_waiting_launch());
+        for_a_boot.unwrap_or_else(|| self.lacks()).iter().any(|it| it.file() == target.file())
+    }
+
+    fn may_have(&self, target: &FetchTarget) -> Option<NextChore> {
+        let &FetchTarget::File(listed) = target else { return None };
+        let kept = self.files.get(listed.file)?;
+        let is_new = match kept.proof {
+            FileProof::None | FileProof::Named => true,
+            FileProof::Fails(failed) if failed == listed => false,
+            _ => !self.mending.checked.contains(&(listed.file, listed.length, listed.hash)),
+        };
+        (kept.length >= listed.length && is_new).then_some(NextChore::Check(listed))
     }
 
     fn next_mending(
@@ -187,31 +221,24 @@ impl Replica {
         around: &Surroundings,
         wake: &mut NextWake,
     ) -> Option<NextChore> {
-        let may_have = |target: &FetchTarget| {
-            let &FetchTarget::File(listed) = target else { return None };
-            let kept = self.files.get(listed.file)?;
-            let is_new = match kept.proof {
-                FileProof::None | FileProof::Named => true,
-                FileProof::Fails(failed) if failed == listed => false,
-                _ => !self.mending.checked.contains(&(listed.file, listed.length, listed.hash)),
-            };
-            (kept.length >= listed.length && is_new).then_some(NextChore::Check(listed))
-        };
-        if let Some(check) = lacks.iter().find_map(may_have) {
+        if let Some(check) = lacks.iter().find_map(|it| self.may_have(it)) {
             return Some(check);
         }
         let since = *self.mending.since.get_or_insert(around.now);
         let has_gap = |(file, inflow): (&FileName, &super::Inflow)| {
             file.kind == FileKind::Log && inflow.has_gap(self.files.get(*file))
         };
-        let may_be_sent =
-            self.launches.values().any(|it| it.is_owner()) && !self.inflows.iter().any(has_gap);
+        // An owner sends no old files, so a store that has its record and no copy yet, or has begun to fetch, does not wait.
+        let may_be_sent = self.launches.values().any(|it| it.is_owner())
+            && !self.inflows.iter().any(has_gap)
+            && (self.owed.is_empty() || self.whole_at.is_some())
+            && self.mending.tried.is_empty();
         if may_be_sent && !wake.is_due(since + OWNER_PATIENCE) || !wake.is_due(self.mending.next_at)
         {
             return None;
         }
         let mut is_any_arriving = false;
-        for &target in lacks.iter().filter(|it| !self.mending.tried.contains(&round_key(**it))) {
+        for &target in lacks.iter().filter(|it| !self.mending.tried.contains(&it.file())) {
             if !self.is_arriving(target, wake) {
                 return Some(NextChore::Fetch(target));
             }
@@ -319,8 +346,8 @@ impl Replica {
                 }
             }
             NextChore::Fetch(target) => {
-                self.mending.tried.insert(round_key(target));
-                VolumeChore::Fetch(Box::new(Fetch::new(target)))
+                self.mending.tried.insert(target.file());
+                return self.begin_fetch(target, around);
             }
         });
     }
@@ -356,7 +383,7 @@ impl Replica {
                     return self.read_for_chore(file, offset, true, around);
                 }
             }
-            _ => unreachable!("no other chore reads the disk"),
+            None => unreachable!("only a chore reads the disk"),
         }
         match self.end_chore(around) {
             Some(VolumeChore::Scan { log, index, .. }) => {
@@ -372,7 +399,14 @@ impl Replica {
     }
 
     pub(super) fn end_chore(&mut self, around: &mut Surroundings) -> Option<VolumeChore> {
-        self.chore.take().inspect(|_| around.turns.give_back())
+        self.give_back_turn(around);
+        self.chore.take()
+    }
+
+    pub(super) fn give_back_turn(&mut self, around: &mut Surroundings) {
+        if std::mem::take(&mut self.has_turn) {
+            around.turns.give_back();
+        }
     }
 
     fn scanned(&mut self, log: FileName, index: Box<LogIndex>) {

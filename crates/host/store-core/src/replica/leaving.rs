@@ -142,8 +142,7 @@ impl Replica {
             return self.stage = ReplicaStage::Doomed;
         }
         let drafts = self.inflows.keys().map(|it| FileSlot::Arriving(*it));
-        let slots = self.files.iter().map(|it| FileSlot::Named(it.0)).chain(drafts);
-        let slots = slots.chain([FileSlot::Fetched]).collect();
+        let slots = self.files.iter().map(|it| FileSlot::Named(it.0)).chain(drafts).collect();
         self.forget_files(around);
         self.is_removing = true;
         self.submit(DiskTask::Remove, VolumeOp::Remove(slots), around);

@@ -128,9 +128,7 @@ impl Replica {
         }
         let found = BTreeMap::from_iter(found.into_iter().map(|it| (it.file, it.length)));
         let is_known = |&file: &FileName| {
-            self.files.get(file).is_some()
-                || self.is_writing(file)
-                || self.chore_file() == Some(file)
+            self.files.get(file).is_some() || self.is_writing(file) || self.is_in_a_chore(file)
         };
         let has_no_other = self.looks.has_met_a_removal || found.keys().all(is_known);
         has_no_other
@@ -141,7 +139,7 @@ impl Replica {
                 // Only a log grows.
                 found.is_some_and(|&found| match file.kind {
                     FileKind::Log => found >= length,
-                    _ => found == length || found == kept.length || self.chore_file() == Some(file),
+                    _ => found == length || found == kept.length || self.is_in_a_chore(file),
                 })
             })
     }

@@ -14,10 +14,12 @@ mod log_index;
 mod looks;
 mod pins;
 mod proofs;
+mod race;
 mod scrub;
 mod seconds;
 mod sweep;
 mod touches;
+mod transfer;
 mod trial;
 mod vacancy;
 
@@ -28,6 +30,7 @@ use crate::wake::NextWake;
 use crate::{LinkNumber, ShelfOp, ShelfReply, VolumeOp};
 use bytes::Bytes;
 use chores::{MendingRounds, VolumeChore};
+use fetch::Fetches;
 use files::Holdings;
 use heads::HeadWatch;
 use inflow::Inflow;
@@ -91,6 +94,9 @@ pub(crate) struct Replica {
     /// The states and files that the owner has sent, and that the store has yet to vouch for.
     owed: Vec<(LinkNumber, Listed)>,
     chore: Option<VolumeChore>,
+    /// It has none of these during a chore.
+    fetches: Fetches,
+    has_turn: bool,
     /// False only if no file is unread or doubted.
     may_have_chores: bool,
     mending: MendingRounds,
@@ -148,6 +154,8 @@ impl Replica {
             inflows: BTreeMap::new(),
             owed: Vec::new(),
             chore: None,
+            fetches: Fetches::default(),
+            has_turn: false,
             may_have_chores: false,
             mending: MendingRounds::default(),
             scrub: Scrub::new(around.now, around.lot_of(id)),
@@ -265,9 +273,16 @@ impl Replica {
         let wake = &mut NextWake::new(around.now);
         match self.stage {
             ReplicaStage::Closed(until) if self.jobs == 0 && wake.is_due(until) => {
-                (self.stage, self.is_label_old) = (ReplicaStage::Opening, false);
-                self.looks.begin(Vec::new());
-                self.submit(DiskTask::Open, VolumeOp::Open(self.manifests.label()), around);
+                let takes_a_turn = self.launches.is_empty() && self.counts.is_empty();
+                if !takes_a_turn || around.openings.take(self.id, false) {
+                    (self.stage, self.is_label_old) = (ReplicaStage::Opening, false);
+                    self.looks.begin(Vec::new());
+                    self.submit(
+                        DiskTask::Open { takes_a_turn },
+                        VolumeOp::Open(self.manifests.label()),
+                        around,
+                    );
+                }
             }
             ReplicaStage::Doomed if self.jobs == 0 => {
                 self.stage = ReplicaStage::Erasing;
@@ -355,9 +370,8 @@ impl Replica {
     }
 
     fn forget_files(&mut self, around: &mut Surroundings) {
-        if let Some(VolumeChore::Fetch(fetch)) = self.end_chore(around) {
-            fetch.abandon(around);
-        }
+        self.end_chore(around);
+        self.abandon_fetches(around);
         self.inflows.clear();
         self.touched.clear();
         (self.files, self.verified, self.mending, self.proofs) = Default::default();
@@ -382,6 +396,9 @@ impl Replica {
         around: &mut Surroundings,
     ) {
         self.jobs -= 1;
+        if let DiskTask::Open { takes_a_turn: true } = task {
+            around.openings.give_back();
+        }
         if let Ok(ShelfReply::Touched(log)) = result {
             self.note_touch(log);
         }
@@ -398,8 +415,8 @@ impl Replica {
                 self.release(around);
                 self.stage = ReplicaStage::Gone;
             }
-            (DiskTask::Open, _) if self.stage != ReplicaStage::Opening => {}
-            (DiskTask::Open, Ok(ShelfReply::Files { files, is_writable })) => {
+            (DiskTask::Open { .. }, _) if self.stage != ReplicaStage::Opening => {}
+            (DiskTask::Open { .. }, Ok(ShelfReply::Files { files, is_writable })) => {
                 if !files.is_empty() {
                     self.keep(around);
                     self.trial = None;
@@ -410,7 +427,7 @@ impl Replica {
                 self.stage = ReplicaStage::Loading;
                 self.heads.distrust(self.manifests.latest());
             }
-            (DiskTask::Open, _) => self.fail(around),
+            (DiskTask::Open { .. }, _) => self.fail(around),
             _ if !self.is_open() => {}
             (DiskTask::Look, Ok(ShelfReply::Files { files, is_writable })) => {
                 let files = self.looks.note_access(files, is_writable);
@@ -420,8 +437,8 @@ impl Replica {
             }
             (DiskTask::Chore, Ok(ShelfReply::Bytes(bytes))) => self.chore_read(&bytes, around),
             (DiskTask::Chore, _) => self.chore_read(&[], around),
-            (DiskTask::Fetch, result) => self.fetch_job_ended(result.is_ok(), around),
-            (DiskTask::Install, Ok(_)) => self.fetch_job_ended(true, around),
+            (DiskTask::Fetch(draft), result) => self.fetch_job_ended(draft, result.is_ok(), around),
+            (DiskTask::Install(draft), Ok(_)) => self.fetch_job_ended(draft, true, around),
             (DiskTask::Append(file), Ok(_)) => self.appended(file, around),
             (DiskTask::Name(file), Ok(_)) => self.named(file, around),
             (DiskTask::KeepProof(log), Ok(_)) => self.proofs.note_kept(log),

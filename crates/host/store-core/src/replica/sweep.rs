@@ -59,7 +59,7 @@ impl Replica {
             let mut pins = self.launches.values().filter_map(|it| it.pin.as_ref());
             pins.any(|pin| pin.0.get(file).is_some())
                 || self.inflows.get(&file).is_some_and(|it| it.is_writing || !it.is_empty())
-                || self.chore_file() == Some(file)
+                || self.is_in_a_chore(file)
                 || !self.proofs.may_go(file)
         };
         let is_junk = |file: &FileName| self.is_dead(*file) && !is_in_use(*file);

@@ -83,7 +83,8 @@ impl StoreCore {
 
     /// When it next needs a [`StoreInput::Tick`]. An early one is harmless.
     pub fn wake_at(&self) -> Option<Duration> {
-        let times = [self.wakes.first().map(|it| it.0), self.labels_at];
+        let times =
+            [self.wakes.first().map(|it| it.0), self.around.peers.reads.wake_at, self.labels_at];
         let passes = [self.errands.wake_at(), self.census.pass.wake_at()];
         let own = [self.around.peers.wake_at, self.gossip.wake_at()];
         times.into_iter().chain(passes).flatten().chain(own).min()
@@ -143,6 +144,7 @@ impl StoreCore {
             StoreInput::Tick => self.tick(),
         }
         self.spread_news();
+        self.around.peers.reads.send(now, &mut self.around.outputs);
     }
 
     /// Changes a volume, if the store knows it, and lets it act.
@@ -172,8 +174,11 @@ impl StoreCore {
     /// Tells the volumes of whatever one of them, or a peer's link, has changed for all.
     fn spread_news(&mut self) {
         loop {
-            let Surroundings { turns, fitness, .. } = &mut self.around;
-            if let Some(volume) = turns.call().or_else(|| fitness.next_woken()) {
+            let Surroundings { turns, openings, fitness, peers, .. } = &mut self.around;
+            let called = turns.call().or_else(|| openings.call());
+            if let Some(volume) =
+                called.or_else(|| fitness.next_woken()).or_else(|| peers.reads.next_woken())
+            {
                 self.with(volume, |_, _| {});
             } else if std::mem::take(&mut self.around.peers.have_changed) {
                 self.errands.want(Errand::PeersChanged);
@@ -191,6 +196,9 @@ impl StoreCore {
         let now = self.around.now;
         if self.labels_at.take_if(|at| *at <= now).is_some() {
             self.around.use_disk(JobPurpose::Labels, ShelfOp::Labels);
+        }
+        while let Some(peer) = self.around.peers.reads.stalled(now) {
+            self.around.peers.hang_up(peer, now, &mut self.around.outputs);
         }
         if self.around.peers.wake_at <= now {
             self.around.peers.tick(now, &mut self.around.outputs);
@@ -364,11 +372,14 @@ impl StoreCore {
         }
         match message {
             FromStore::Bytes { id, bytes } => {
-                if let Some(&volume) = self.around.peers.reads.get(&id) {
-                    self.with(volume, |it, around| it.fetched(machine, id, bytes, around));
+                if let Some(news) =
+                    self.around.peers.reads.take(machine, id, bytes, self.around.now)
+                {
+                    self.with(news.volume, |it, around| it.fetched(news, around));
                 }
             }
             FromStore::Located { volume, head, log } => {
+                self.around.peers.reads.note_answer(machine);
                 self.with(volume, |it, around| {
                     if let Some(log) = log.filter(|_| !around.is_revoked(machine)) {
                         it.seconded_by_log(machine, head, log);

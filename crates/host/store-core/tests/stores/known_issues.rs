@@ -5,19 +5,6 @@ use tallyguard_copies::{FromStore, ToStore};
 use tallyguard_protocol::record::WINDOW;
 use tallyguard_protocol::store_link::LinkPeer;
 
-const MIB: usize = 1 << 20;
-
-/// An idle volume of 8 MiB, which store 2 has lost and is about to fetch.
-fn lose_a_large_copy(world: &mut World) {
-    let mut owner = world.filled();
-    world.rewrite(&mut owner, 8 * MIB);
-    world.end(owner);
-    world.kill(2);
-    world.sabotage(2).wipe();
-    world.start(2);
-    assert!(world.run_until(2 * PERIODS.look, |it| it.fleet.shelf(2).bytes() > 0));
-}
-
 #[test]
 #[should_panic = "a dead program is said to run"]
 fn known_issue_a_store_names_no_owner_whose_beats_have_long_stopped() {
@@ -30,29 +17,6 @@ fn known_issue_a_store_names_no_owner_whose_beats_have_long_stopped() {
         panic!()
     };
     assert_eq!(status.unwrap().owner, None, "a dead program is said to run");
-}
-
-#[test]
-#[should_panic = "it waits for each piece"]
-fn known_issue_a_distant_store_fetches_many_pieces_in_a_round_trip() {
-    let round_trip = SECOND / 5;
-    let mut world = World::with_network(3, 0, u64::MAX, PERIODS, round_trip / 2);
-    lose_a_large_copy(&mut world);
-    assert!(world.mends(2, 12 * round_trip), "it waits for each piece");
-}
-
-#[test]
-#[should_panic = "it stays with the slow peer"]
-fn known_issue_a_store_mends_from_a_quick_peer_and_not_from_a_slow_one() {
-    for slow in [0, 1] {
-        let mut world = World::new(3, 0);
-        lose_a_large_copy(&mut world);
-        let has_mended = (0..10).any(|_| {
-            world.fleet.stall_disk(slow, world.now + SECOND * 3 / 2);
-            world.mends(2, SECOND * 3 / 2)
-        });
-        assert!(has_mended, "it stays with the slow peer");
-    }
 }
 
 #[test]

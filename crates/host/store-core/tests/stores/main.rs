@@ -2,6 +2,7 @@
 
 mod appends;
 mod chaos;
+mod fetching;
 mod fitness;
 mod groups;
 mod known_issues;

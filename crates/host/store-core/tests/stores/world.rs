@@ -30,7 +30,7 @@ pub const PERIODS: StorePeriods = StorePeriods {
 
 pub struct World {
     pub bed: Testbed,
-    cell: Charter,
+    pub cell: Charter,
     pub fleet: StoreFleet,
     pub stores: usize,
     pub now: Duration,
