@@ -6,7 +6,7 @@ use super::deletion::{DeletingWrite, table_after};
 use super::layers::LayerFiles;
 use super::log::Log;
 use super::ownership::{Course, Ownership};
-use super::room::{FirstAnswer, RoomRule, WriteSize};
+use super::room::{FirstAnswer, RoomRule, WriteSize, is_roomy};
 use crate::Error;
 use crate::changes::check_fits_memory;
 use crate::disk::{DiskReply, News};
@@ -45,8 +45,22 @@ impl Log {
         }
     }
 
+    /// Whether the rule need not be asked, even after a write of `length`. A write that spills always asks it.
+    fn is_roomy(&self, store: &Store, length: usize) -> bool {
+        let table = store.encoded_bytes() + length;
+        let chain = self.budget.stored_bytes as u64 + self.room.snapshot_bytes;
+        let bytes = chain + (table + self.backlog_bytes + length) as u64;
+        self.layers.is_none()
+            && table < self.spills.first_bytes.min(MAX_LIVE)
+            && is_roomy(self.room.capacity.bytes().unwrap_or(AMPLE_BYTES), bytes)
+    }
+
     /// Gives the rule's word to the parts that set the pace.
     pub fn reckon(&mut self, store: &Store) {
+        if self.is_roomy(store, 0) {
+            self.budget.ceiling = usize::MAX;
+            return self.room.ask_if_due_while_roomy();
+        }
         let rule = self.rule(store);
         self.room.ask_if_due(&rule);
         let Some(layers) = &mut self.layers else {
@@ -79,13 +93,13 @@ impl Log {
             return Ok(());
         }
         // Most writes fit even if they replace nothing, and need not pay to be looked at.
-        let rule = self.rule(store);
-        let at_worst =
-            WriteSize { logged: added.bytes, table: rule.table + added, is_deletion: false };
-        if rule.shortfall(at_worst) == 0 {
+        let table = store.table_size() + added;
+        let at_worst = WriteSize { logged: added.bytes, table, is_deletion: false };
+        if self.is_roomy(store, length) || self.rule(store).shortfall(at_worst) == 0 {
             self.room.refused = None;
             return Ok(());
         }
+        let rule = self.rule(store);
         let (deletion, table) = (deletion(), table_after(entries.clone(), store));
         let write = WriteSize { table, is_deletion: deletion.is_some(), ..at_worst };
         let is_short =
@@ -158,8 +172,11 @@ impl Log {
     }
 
     pub fn next_reserve(&mut self, store: &Store, course: Course) -> Option<News> {
-        let rule = self.rule(store);
-        self.room.next_reserve(&rule, course == Course::Destroy).map(News::Reserve)
+        let is_destroyed = course == Course::Destroy;
+        let is_due =
+            self.layers.is_some() || self.room.owes_a_reserve(store.encoded_bytes() as u64);
+        let rule = (is_due || is_destroyed).then(|| self.rule(store))?;
+        self.room.next_reserve(&rule, is_destroyed).map(News::Reserve)
     }
 
     /// Fails if others have filled the disk, and the tip's record has taken room that is kept for deletions.
@@ -203,7 +220,7 @@ impl Log {
     }
 
     fn rewrite_fits(&self, store: &Store) -> bool {
-        self.rule(store).rewrite_fits()
+        self.is_roomy(store, 0) || self.rule(store).rewrite_fits()
     }
 
     /// Queues write `counter`, which `store` does not show yet.
@@ -221,8 +238,12 @@ impl Log {
         }
         self.most_bytes = self.most_bytes.max(store.encoded_bytes());
         let is_due = self.owes_checkpoint || !self.checkpointing && self.snapshot_is_due(store);
-        // With segments, `admit` has kept their room, and most writes need not pay to be looked at.
-        let is_judged = self.layers.is_none() || is_due;
+        // Most writes need not pay to be looked at. With segments, `admit` has kept their room. On a roomy disk, it
+        // matters only whether all of a batch's writes are deletions.
+        let joins_other_writes =
+            self.backlog.back().is_some_and(|it| it.is_open() && !it.only_deletes);
+        let is_judged = is_due
+            || self.layers.is_none() && !(joins_other_writes && self.is_roomy(store, length));
         let deletion =
             is_judged.then(|| DeletingWrite::of(entries.clone(), erases, store)).flatten();
         let goes_first = is_due
@@ -270,13 +291,18 @@ impl Log {
         else {
             return false;
         };
-        let (rule, bytes) = (self.rule(store), oldest.block.plaintext().len());
+        let bytes = oldest.block.plaintext().len();
         let (chain, ends_a_checkpoint) = (
             self.budget.stored_bytes + bytes,
             oldest.snapshot.is_some() || self.checkpoint.is_some(),
         );
         let is_past_the_budget = chain > oldest.limit.max(self.budget.limit(store))
             && (bytes > SMALL_BATCH_BYTES || !ends_a_checkpoint);
+        // The table may have shrunk since this batch.
+        if !is_past_the_budget && self.is_roomy(store, oldest.table_bytes) {
+            return false;
+        }
+        let rule = self.rule(store);
         // A crash can leave the state of this batch, and the running checkpoint has an older one.
         let snapshot = if self.checkpointing { self.room.snapshot_bytes } else { 0 };
         let largest = snapshot.max(rule.table.bytes).max(oldest.table_bytes as u64);
@@ -311,7 +337,10 @@ impl Log {
         let Some(batch) = self.backlog.front() else { return false };
         let (files, bytes) = (self.files.len(), batch.block.plaintext().len());
         let is_logged = batch.unlogged.is_none();
-        let starves_the_spill = bytes > 0 && self.rule(store).starves_the_spill(bytes as u64);
+        let starves_the_spill = bytes > 0
+            && self.layers.is_some()
+            && self.checkpoint.is_some()
+            && self.rule(store).starves_the_spill(bytes as u64);
         match (&self.checkpoint, &mut self.layers) {
             (Some(checkpoint), _) if checkpoint.awaits_record() => true,
             (Some(checkpoint), None) => {

@@ -20,6 +20,8 @@ pub(in crate::instance) struct DiskCapacity {
     /// None until the disk has answered, and if it cannot tell.
     bytes: Option<u64>,
     lengths: BTreeMap<FileName, u64>,
+    /// What the last appends have added to one file, and `lengths` lacks. The map would cost each a miss of the cache.
+    latest: Option<(FileName, u64)>,
     /// With the appends and without the removals that are under way.
     used: u64,
     changes: [SizeChange; 3],
@@ -56,15 +58,25 @@ impl DiskCapacity {
         self.used.saturating_sub(unsure.sum())
     }
 
+    fn enter_the_latest(&mut self) {
+        if let Some((file, bytes)) = self.latest.take() {
+            *self.lengths.entry(file).or_default() += bytes;
+        }
+    }
+
     pub fn begin(&mut self, lane: Lane, op: &DiskOp) {
         self.changes[lane as usize] = match op {
             DiskOp::Append { file, bytes, .. } => {
                 let bytes = bytes.len() as u64;
-                *self.lengths.entry(*file).or_default() += bytes;
+                if self.latest.is_some_and(|it| it.0 != *file) {
+                    self.enter_the_latest();
+                }
+                self.latest.get_or_insert((*file, 0)).1 += bytes;
                 (self.used, self.unasked) = (self.used + bytes, self.unasked + bytes);
                 SizeChange::Adding(bytes)
             }
             DiskOp::Remove(files) => {
+                self.enter_the_latest();
                 let bytes = files.iter().filter_map(|file| self.lengths.get(file)).sum();
                 SizeChange::Removing(files.clone(), bytes)
             }
@@ -77,6 +89,7 @@ impl DiskCapacity {
     pub fn end(&mut self, lane: Lane, result: &DiskResult) {
         match (std::mem::take(&mut self.changes[lane as usize]), result) {
             (SizeChange::Removing(files, _), Ok(DiskReply::Done)) => {
+                self.enter_the_latest();
                 self.used -= files.iter().filter_map(|it| self.lengths.remove(it)).sum::<u64>();
                 (self.is_stale, self.shows_removal) = (true, self.asked + 1);
             }

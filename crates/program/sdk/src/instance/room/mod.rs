@@ -3,7 +3,7 @@
 mod capacity;
 mod rule;
 
-pub(super) use rule::{RoomRule, SegmentSums, WriteSize};
+pub(super) use rule::{RoomRule, SegmentSums, WriteSize, is_roomy};
 
 use crate::disk::FileName;
 use crate::{Error, Stall};
@@ -18,6 +18,8 @@ const LEAST_HOLDING_BYTES: u64 = 1 << 20;
 /// A volume with no segments asks its disk again after this share of what it keeps, and any other after this
 /// share of a table.
 const ASKING_SHARE: u64 = 8;
+/// A roomy one asks after this much, which is often enough for the disk to look for a quota.
+const ROOMY_ASKING_BYTES: u64 = 1 << 20;
 
 /// A launch may be killed right after its first answer, as may every launch after it. So where rewrites are
 /// behind, that answer waits for them.
@@ -92,17 +94,23 @@ impl VolumeRoom {
         }
     }
 
+    pub fn ask_if_due_while_roomy(&mut self) {
+        if self.capacity.unasked > ROOMY_ASKING_BYTES {
+            self.capacity.ask_again();
+        }
+    }
+
+    /// Whether a volume with no segments, and a table of `bytes`, has yet to tell of its reserve.
+    pub fn owes_a_reserve(&self, bytes: u64) -> bool {
+        bytes >= LEAST_HOLDING_BYTES && self.told_reserve.is_none() && self.has_written()
+    }
+
     /// What the disk is to hold against other programs, if that is news.
     pub fn next_reserve(&mut self, rule: &RoomRule, is_destroyed: bool) -> Option<u64> {
         let bytes = match rule.segments {
             _ if is_destroyed => 0,
             Some(_) => rule.reserve(),
-            None if self.told_reserve.is_none()
-                && self.has_written()
-                && rule.table.bytes >= LEAST_HOLDING_BYTES =>
-            {
-                rule.kept()
-            }
+            None if self.owes_a_reserve(rule.table.bytes) => rule.kept(),
             None => return None,
         };
         let is_news = self.told_reserve.replace(bytes) != Some(bytes);

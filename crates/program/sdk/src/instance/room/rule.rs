@@ -24,6 +24,15 @@ const TABLES_A_DISK: u64 = 16;
 const LEAST_TABLE_SHARE: usize = 32;
 /// Beside the largest of each run: the merge's output, one that waits to be removed, and two for runs to come.
 const SPARE_SEGMENTS: u64 = 4;
+/// A volume that takes at most this share of its capacity, and leaves this much, is *roomy*.
+const ROOMY_SHARE: u64 = 8;
+const LEAST_ROOMY: u64 = 64 << 20;
+
+/// Whether none of the rule's sums could bind a volume with no segments, if its files, its table and its backlog
+/// take `bytes` together. Such a volume skips them.
+pub(in crate::instance) fn is_roomy(capacity: u64, bytes: u64) -> bool {
+    ROOMY_SHARE * bytes + LEAST_ROOMY <= capacity
+}
 
 /// What a write would add.
 #[derive(Clone, Copy, Default)]
