@@ -5,6 +5,7 @@ use super::slow_disks::HeldOp;
 use super::stores::LinkEvent;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::Wake;
+use std::time::Duration;
 use tallyguard_adversary::disk::PendingSync;
 use tallyguard_adversary::net::Captured;
 use tallyguard_protocol::envelope::Envelope;
@@ -24,6 +25,8 @@ pub enum Event {
     Receive(Captured),
     WantsTick,
     Tick,
+    WantsAlarm(Duration),
+    Ring,
     DiskAsked(Box<HeldOp>),
     DiskDelayed(Box<HeldOp>),
     Syncing(PendingSync),
@@ -102,6 +105,14 @@ impl Link for Port {
 
     fn request_tick(&self) {
         self.post(Event::WantsTick);
+    }
+
+    fn has_alarms(&self) -> bool {
+        true
+    }
+
+    fn request_alarm(&self, after: Duration) {
+        self.post(Event::WantsAlarm(after));
     }
 }
 

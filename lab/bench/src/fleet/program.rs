@@ -183,6 +183,11 @@ impl Program {
                 let inbox = it.inbox.clone();
                 self.feed(index, cx, move || inbox.iter().for_each(Inbox::tick));
             }
+            (_, Event::WantsAlarm(after)) => cx.timers.set_ring(cx.now + after, it.address),
+            (_, Event::Ring) => {
+                let inbox = it.inbox.clone();
+                self.feed(index, cx, move || inbox.iter().for_each(Inbox::ring));
+            }
             (_, Event::DiskAsked(op)) => {
                 if let Some(op) = op.delay(it.address, self.host, cx) {
                     self.feed(index, cx, || op.release());

@@ -22,6 +22,8 @@ pub struct Timers {
     arrivals: u64,
     /// Ticks are many and all of one length, so a queue keeps them in order.
     ticks: VecDeque<(Duration, Address)>,
+    /// Instances' own alarms. They are kept apart, since the others' map should stay small.
+    rings: BTreeMap<(Duration, u64), Address>,
 }
 
 impl Timers {
@@ -34,7 +36,12 @@ impl Timers {
         self.ticks.push_back((now + TICK, address));
     }
 
-    /// Ticks are left out: nothing is measured by them, so they can wait for the next turn.
+    pub fn set_ring(&mut self, due: Duration, address: Address) {
+        self.arrivals += 1;
+        self.rings.insert((due, self.arrivals), address);
+    }
+
+    /// Ticks and rings are left out: nothing is measured by them, so they can wait for the next turn.
     pub fn next_due(&self) -> Option<Duration> {
         self.alarms.first_key_value().map(|(&(due, _), _)| due)
     }
@@ -42,6 +49,9 @@ impl Timers {
     pub fn take_due(&mut self, now: Duration) -> Option<Alarm> {
         if let Some(first) = self.alarms.first_entry().filter(|first| first.key().0 <= now) {
             return Some(first.remove());
+        }
+        if let Some(first) = self.rings.first_entry().filter(|first| first.key().0 <= now) {
+            return Some(Alarm::Instance(first.remove(), Event::Ring));
         }
         let (_, address) = self.ticks.pop_front_if(|tick| tick.0 <= now)?;
         Some(Alarm::Instance(address, Event::Tick))

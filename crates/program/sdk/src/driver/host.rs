@@ -6,7 +6,7 @@ use crate::segment::BlockAddress;
 use std::io;
 use std::sync::Weak;
 use std::task::{Poll, Waker};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 use tallyguard_protocol::envelope::{Envelope, Kind};
 use tallyguard_protocol::ids::Hash;
 
@@ -22,6 +22,16 @@ pub trait Link: Send + Sync + 'static {
     /// Asks for one call of [`Inbox::tick`], a [`TICK`](crate::TICK) from now.
     /// A volume has at most one such request open, and an idle volume has none.
     fn request_tick(&self);
+
+    /// Whether it has [`Self::request_alarm`]. Otherwise a volume takes ticks for a second after each ack.
+    #[doc(hidden)]
+    fn has_alarms(&self) -> bool {
+        false
+    }
+
+    /// Asks for one call of [`Inbox::ring`], this long from now. A volume has at most one such request open.
+    #[doc(hidden)]
+    fn request_alarm(&self, _after: Duration) {}
 
     /// Blocks a caller until `has_ended`, which wakes the waker that it was last given whenever it
     /// should be asked again. A link may use the thread to deliver, and so save a wake-up.
@@ -161,12 +171,15 @@ impl Inbox {
 
     /// Answers [`Link::request_tick`].
     pub fn tick(&self) {
-        step(&self.0, |state| {
+        self.keep_time(|state, has_alarms| {
             state.tick_requested = false;
             let is_waiting = state.instance.wants_tick();
             state.recovery.iter_mut().for_each(|watch| watch.tick(is_waiting));
             state.hinted.tick();
             state.instance.tick();
+            if has_alarms {
+                state.idle_alarm.take_over(&mut state.instance);
+            }
         });
     }
 }

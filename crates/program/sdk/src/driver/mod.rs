@@ -5,6 +5,7 @@
 
 mod blocks;
 mod host;
+mod idle_alarm;
 mod jobs;
 mod joining;
 mod lateness;
@@ -25,6 +26,7 @@ use crate::instance::{BareInstance, Booted, Instance, Launch, Output, Purpose, T
 use crate::limits::MAX_LIVE;
 use crate::recovery_watch::{HintedGenerations, RecoveryWatch};
 use crate::{Error, Options, check_process};
+use idle_alarm::IdleAlarm;
 use jobs::{JobThreads, LayerChores};
 use joining::{OfferNotes, ReadOffer};
 use lateness::AnswerTimer;
@@ -99,6 +101,7 @@ pub(crate) struct DriverState {
     snapshots: OpenSnapshots,
     offer: OfferNotes,
     tick_requested: bool,
+    idle_alarm: IdleAlarm,
     /// A close whose future is dropped leaves no handle, and its healing must go on.
     kept_alive: Option<Arc<Driver>>,
 }
@@ -172,6 +175,7 @@ impl Driver {
             snapshots: OpenSnapshots::default(),
             offer: OfferNotes::default(),
             tick_requested: false,
+            idle_alarm: IdleAlarm::default(),
             kept_alive: None,
         });
         let driver = Arc::new_cyclic(|driver| {

@@ -19,6 +19,8 @@ const FAILURE_TICKS: u32 = 20;
 const WATCH_TICKS: u32 = 10;
 /// An owner that has had no ack for this long leaves proof of the last. A busier one's next write is that proof.
 const IDLE_TICKS: u8 = 10;
+/// Stands for those that are left, while the driver has an alarm for them.
+const HANDED_OVER: u8 = u8::MAX;
 
 /// Why an owner is about to end. It advances nothing more.
 struct EndReason {
@@ -147,6 +149,21 @@ impl Ownership {
         self.busy_ticks = IDLE_TICKS;
     }
 
+    /// Returns how many ticks are left until it is idle. It no longer counts them, unless they begin anew.
+    pub fn hand_over_the_idle_wait(&mut self) -> Option<u8> {
+        self.counts_to_idle().then(|| std::mem::replace(&mut self.busy_ticks, HANDED_OVER))
+    }
+
+    pub fn end_the_idle_wait(&mut self) {
+        if self.busy_ticks == HANDED_OVER {
+            (self.busy_ticks, self.has_become_idle) = (0, true);
+        }
+    }
+
+    fn counts_to_idle(&self) -> bool {
+        (1..=IDLE_TICKS).contains(&self.busy_ticks)
+    }
+
     /// Whether the storage should now prove the last ack, if it does not already.
     pub fn wants_proof(&self) -> bool {
         match self.course {
@@ -224,13 +241,13 @@ impl Ownership {
 
     pub(super) fn wants_tick(&self) -> bool {
         let is_ending = self.course != Course::Serve || self.has_failed();
-        self.demanded.is_some() || self.is_watched || self.busy_ticks > 0 || is_ending
+        self.demanded.is_some() || self.is_watched || self.counts_to_idle() || is_ending
     }
 
     pub(super) fn tick(&mut self) {
         self.quiet_ticks = self.quiet_ticks.saturating_add(1);
         self.has_become_idle |= self.busy_ticks == 1;
-        self.busy_ticks = self.busy_ticks.saturating_sub(1);
+        self.busy_ticks -= u8::from(self.counts_to_idle());
         let is_ending = self.course != Course::Serve && self.is_settled();
         self.settled_ticks = if is_ending { self.settled_ticks.saturating_add(1) } else { 0 };
         if let Some(failure) = self.failure.as_mut().filter(|it| it.unconfirmed.is_none()) {

@@ -60,6 +60,7 @@ struct Wire {
     /// None while there is a stream, and until the first envelope.
     connect_at: Option<Instant>,
     tick_at: Option<Instant>,
+    alarm_at: Option<Instant>,
     dropped: bool,
 }
 
@@ -152,6 +153,15 @@ impl Link for TcpLink {
         self.0.wake_pump();
     }
 
+    fn has_alarms(&self) -> bool {
+        true
+    }
+
+    /// Only the pump's own calls ask, so it need not be woken.
+    fn request_alarm(&self, after: Duration) {
+        self.0.wire().alarm_at = Some(Instant::now() + after);
+    }
+
     fn block_until(&self, has_ended: &mut dyn FnMut(&Waker) -> bool) {
         let Ok(mut reading) = self.0.reading.try_lock() else { return sleep_until(has_ended) };
         let (may_sleep, waker) = (&self.0.bell.may_sleep, self.0.bell.clone().into());
@@ -219,12 +229,16 @@ impl Shared {
             if self.wire().tick_at.take_if(|at| *at <= now).is_some() {
                 self.tell(Inbox::tick);
             }
+            if self.wire().alarm_at.take_if(|at| *at <= now).is_some() {
+                self.tell(Inbox::ring);
+            }
             if check_at <= now {
                 check_at = now + CHECK_INTERVAL;
                 self.tell(Inbox::check_files);
             }
-            let Wire { tick_at, connect_at, .. } = *self.wire();
-            let next = tick_at.into_iter().chain(connect_at).fold(check_at, Instant::min);
+            let Wire { tick_at, alarm_at, connect_at, .. } = *self.wire();
+            let next =
+                [tick_at, alarm_at, connect_at].into_iter().flatten().fold(check_at, Instant::min);
             check_poll(poll.poll(&mut events, Some(next.saturating_duration_since(now))));
         }
     }

@@ -13,6 +13,7 @@ mod handles;
 mod handshakes;
 mod healing;
 mod hints;
+mod idling;
 mod joined_reads;
 mod keyless;
 mod large_reads;
