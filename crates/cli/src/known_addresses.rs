@@ -1,4 +1,4 @@
-//! Keeps each name's last addresses on file, so that a relay or a node can start while DNS is down.
+//! Keeps each name's last addresses on file, so that a relay, a node, a store or a program can start while DNS is down.
 //!
 //! It is only a cache. Whoever answers at an address is attested, and a file that is lost, damaged or
 //! cannot be written costs nothing while DNS works.

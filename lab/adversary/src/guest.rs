@@ -16,6 +16,7 @@ use tallyguard_channel::{TlsIdentity, Trust};
 use tallyguard_dev::{DEV_SPACE, LocalHost, LocalMesh, ProgramHost};
 use tallyguard_ops::manifests::{self, Release};
 use tallyguard_ops::stores::hosts::StoreHosts;
+use tallyguard_ops::stores::names::StoreNames;
 use tallyguard_ops::stores::plan::StorePlan;
 use tallyguard_platform::{LaunchSpec, Running};
 use tallyguard_protocol::founding::Charter;
@@ -130,7 +131,9 @@ impl Guest {
         let group = StorePlan::read(&mesh.dir().path)?.latest(1)?.clone();
         let copies = Copies { group, space: DEV_SPACE.0, store_floors: Default::default() };
         let manifest = self.manifest.unverified().clone().with_copies(Some(copies));
-        let stores = StoreHosts::of(mesh.dir())?.addresses();
+        let mut names = StoreNames::default();
+        names.follow(&StoreHosts::of(mesh.dir())?);
+        let stores = names.await_first_lookups().clone();
         Ok(Self { manifest: mesh.signer().sign(manifest), stores, ..self.clone() })
     }
 

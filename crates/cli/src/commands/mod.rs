@@ -25,6 +25,7 @@ mod relay;
 mod rollout;
 mod root;
 mod run;
+mod run_addresses;
 mod run_copies;
 mod signer;
 mod sim;

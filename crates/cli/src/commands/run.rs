@@ -1,3 +1,4 @@
+use super::run_addresses::AddressFeed;
 use super::run_copies;
 use crate::args::{CopiesArg, MachineArg, MeshArg, PlatformArg, seconds};
 use crate::dev_proxy::{DevMount, DevProxy};
@@ -22,6 +23,7 @@ use tallyguard_ops::unavailable;
 use tallyguard_pack::Invocation;
 use tallyguard_platform::{OWN_IMAGE, Running};
 use tallyguard_protocol::manifest::SignedManifest;
+use tallyguard_protocol::store_settings::StoreAddresses;
 use tallyguard_sdk::HostSettings;
 use tallyguard_sdk::enclave::Dir;
 
@@ -103,7 +105,7 @@ pub fn run(mut args: Args, _: OutputMode) -> Result<()> {
     // Whoever reads the program's lines also learns, in the same form, why there are none.
     let report = |error| Exit(failure::report(&error, OutputMode::new(true)));
     let mounted = pack_for_dev(&mut args).map_err(report)?;
-    let (_proxy, stops, enclave) = launch(&args, mounted).map_err(report)?;
+    let (_helpers, stops, enclave) = launch(&args, mounted).map_err(report)?;
     let wait = || Ok(wait_passing_stops(&enclave, stops, args.stop_timeout)?);
     let status = launch_warnings::while_waiting(&enclave, args.timeout, wait)?;
     if enclave.was_cut_short()? {
@@ -150,8 +152,12 @@ fn pack_for_dev(args: &mut Args) -> Result<Option<DevMount>> {
     Ok(Some(mounted))
 }
 
-fn launch(args: &Args, mounted: Option<DevMount>) -> Result<(Option<DevProxy>, Signals, Running)> {
+/// What must last as long as the enclave.
+type LaunchHelpers = (Option<DevProxy>, Option<AddressFeed>);
+
+fn launch(args: &Args, mounted: Option<DevMount>) -> Result<(LaunchHelpers, Signals, Running)> {
     let mesh = args.mesh.open()?;
+    crate::known_addresses::keep(Some(&mesh.path))?;
     let mut settings = args.settings.clone();
     settings.extend(args.standby.then(|| (HostSettings::STANDBY.into(), true.to_string())));
     dev_time::add_setting(&mesh.path, &mut settings)?;
@@ -167,12 +173,13 @@ fn launch(args: &Args, mounted: Option<DevMount>) -> Result<(Option<DevProxy>, S
         (None, volume) => sign(&mesh, args, volume.clone().unwrap_or_default())?,
     };
     run_copies::check_flags(&manifest, &args.copies, args.disk.as_deref())?;
-    let launcher = launcher.with(&run_copies::settings(&mesh, &manifest, &args.machine)?)?;
-    let disk = match &args.disk {
-        Some(path) => if args.verify { Dir::at(path) } else { Dir::create_at(path) }
-            .with_context(|| format!("cannot use {path:?} as a disk"))?,
-        None => run_copies::no_disk()?,
-    };
+    let feed = run_copies::addresses(&mesh, &manifest, &args.machine)?;
+    let stores = feed.iter().map(|it| (StoreAddresses::SETTING.into(), it.first.to_string()));
+    let launcher = launcher.with(&Vec::from_iter(stores))?;
+    let path = args.disk.as_deref().or(feed.as_ref().map(AddressFeed::path));
+    let path = path.expect("a volume has a disk or copies");
+    let disk = if args.verify || feed.is_some() { Dir::at(path) } else { Dir::create_at(path) }
+        .with_context(|| format!("cannot use {path:?} as a disk"))?;
     let opened = PathBuf::from(format!("/proc/self/fd/{}", disk.as_fd().as_raw_fd()));
     let (stdin, stdout, stderr) = (io::stdin(), io::stdout(), io::stderr());
     let attach = |it: &DevMount| it.attach(&mesh.path, manifest.unverified(), args.timeout);
@@ -186,7 +193,7 @@ fn launch(args: &Args, mounted: Option<DevMount>) -> Result<(Option<DevProxy>, S
     }
     let stops = catch_stops()?;
     let enclave = launcher.launch(&manifest, &image, &files, &opened, stdio)?;
-    Ok((proxy, stops, enclave))
+    Ok(((proxy, feed), stops, enclave))
 }
 
 /// Reads a manifest, which must agree with the command line.

@@ -1,5 +1,6 @@
 //! What `run` does for a volume with copies.
 
+use super::run_addresses::AddressFeed;
 use crate::args::{CopiesArg, MachineArg};
 use crate::failure::Failure;
 use anyhow::Result;
@@ -12,8 +13,6 @@ use tallyguard_ops::stores::hosts::StoreHosts;
 use tallyguard_ops::stores::signing::{CopiesWanted, SpaceWanted};
 use tallyguard_protocol::group::Copies;
 use tallyguard_protocol::manifest::SignedManifest;
-use tallyguard_protocol::store_settings::StoreAddresses;
-use tallyguard_sdk::enclave::Dir;
 
 /// What a `dev` mesh is to sign for `volume`.
 pub fn wanted(
@@ -57,18 +56,13 @@ pub fn check_disk(has_copies: bool, disk: Option<&Path>) -> Result<()> {
     Err(Failure::usage(why).into())
 }
 
-/// Every launch has a directory. This one has been removed, so nothing can be left in it.
-pub fn no_disk() -> Result<Dir> {
-    Ok(Dir::at(tempfile::tempdir()?.path())?)
-}
-
 /// What tells a program with copies where its group's stores listen.
-pub fn settings(
+pub fn addresses(
     mesh: &MeshDir,
     manifest: &SignedManifest,
     on: &MachineArg,
-) -> Result<Vec<(String, String)>> {
-    let Some(Copies { group, .. }) = manifest.unverified().copies() else { return Ok(Vec::new()) };
+) -> Result<Option<AddressFeed>> {
+    let Some(Copies { group, .. }) = manifest.unverified().copies() else { return Ok(None) };
     let (name, hosts) =
         (mesh.this_machine(on.machine.clone())?, StoreHosts::with_keys_in(mesh).only_in(group));
     if group.zone_of(mesh.machine(&name)?).is_none() {
@@ -83,5 +77,5 @@ pub fn settings(
              store counts as down"
         ));
     }
-    Ok(vec![(StoreAddresses::SETTING.into(), hosts.addresses().to_string())])
+    AddressFeed::start(mesh, group).map(Some)
 }

@@ -3,6 +3,7 @@
 mod names;
 mod reload;
 mod stalled_disk;
+mod store_names;
 
 use crate::support::{
     BINARY, Local, Process, Program, Signal, Slot, eventually, run, signal, tallyguard,

@@ -67,9 +67,14 @@ struct HostRecord {
 ///
 /// It waits for a name's first lookup. Later, the last address stands in for one that fails or is slow.
 pub fn resolve(text: &str) -> io::Result<SocketAddr> {
-    let addresses = Endpoint::new(text)?.refresh_within(FRESH_WITHIN).addresses()?;
+    let addresses = resolve_all(text)?;
     let none = || io::Error::new(ErrorKind::NotFound, format!("{text} has no address"));
     addresses.first().copied().ok_or_else(none)
+}
+
+/// All of its addresses, in the same way.
+pub fn resolve_all(text: &str) -> io::Result<Vec<SocketAddr>> {
+    Endpoint::new(text)?.refresh_within(FRESH_WITHIN).addresses()
 }
 
 impl Endpoint {

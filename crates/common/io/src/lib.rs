@@ -18,7 +18,7 @@ pub use address::port_of;
 pub use busy_poll::{Awaited, BusyPoll};
 pub use clients::{Client, ClientTable, ConnectionId, MAX_UNSENT};
 pub use dial::refuse_self_connection;
-pub use endpoint::{Endpoint, known_names, recall_names, resolve};
+pub use endpoint::{Endpoint, known_names, recall_names, resolve, resolve_all};
 pub use rate_limit::RateLimit;
 pub use socket::Socket;
 pub use stream::{Envelopes, ReadBuffer, ReadError, Stream};

@@ -3,7 +3,7 @@
 
 use crate::cell::CellRef;
 use crate::group::COPIES;
-use crate::ids::{Hash, MachineTag, PublicKey};
+use crate::ids::{Hash, MachineTag, PublicKey, VolumeId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -44,6 +44,9 @@ pub struct HostBriefing {
     /// The store asks the cells too, but may start while those are away.
     #[serde(default)]
     pub revoked: BTreeSet<MachineTag>,
+    /// Those of the store's volumes that a cell signed as destroyed before it was given up.
+    #[serde(default)]
+    pub tombstones: BTreeSet<VolumeId>,
 }
 
 /// Where each machine's store listens. As text it is `KEY=ADDRESS,KEY=ADDRESS`.
@@ -54,6 +57,8 @@ pub struct StoreAddresses(pub BTreeMap<PublicKey, SocketAddr>);
 impl StoreAddresses {
     /// The name of the setting that gives these to a program.
     pub const SETTING: &str = "tallyguard.stores";
+    /// The name of the file, in such a program's directory, that has any later ones.
+    pub const FILE: &str = "stores";
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]

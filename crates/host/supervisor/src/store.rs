@@ -14,9 +14,9 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use tallyguard_ops::files::config::Name;
 use tallyguard_ops::files::document::Document;
-use tallyguard_ops::records::mesh_dir::CONFIG;
 use tallyguard_ops::stores::briefing::briefing_for;
 use tallyguard_ops::stores::hosts::StoreHost;
+use tallyguard_ops::stores::names::{MeshChanges, StoreNames};
 use tallyguard_ops::waiting::retry;
 use tallyguard_ops::{MeshDir, invalid, unavailable};
 use tallyguard_platform::{LaunchError, LaunchSpec, Running};
@@ -27,8 +27,6 @@ use tallyguard_protocol::store_settings::{HostBriefing, StoreSettings};
 const PLATFORM_TIMEOUT: Duration = Duration::from_secs(30);
 const FLOOR_TIMEOUT: Duration = Duration::from_millis(500);
 const WATCH_PERIOD: Duration = Duration::from_millis(50);
-/// How often names, charters and the floor are looked up again. A change of the config is seen at once.
-const BRIEFING_PERIOD: Duration = Duration::from_secs(30);
 /// A store that keeps dying is launched no more often than this.
 const LEAST_LIFE: Duration = Duration::from_millis(500);
 
@@ -53,6 +51,7 @@ struct StoreLaunch {
     /// Each line is a new briefing.
     input: UnixStream,
     told: HostBriefing,
+    names: StoreNames,
     machine: PublicKey,
     started: Instant,
 }
@@ -110,29 +109,27 @@ impl StoreJob {
 
     /// Fails if the store ends before it is told to stop.
     fn attend(&self, mut launch: StoreLaunch, goes_on: impl Fn(Duration) -> bool) -> Result<()> {
-        let (mut looked, mut config_seen) = (Instant::now(), None);
+        let mut changes = MeshChanges::of(&self.mesh);
         while goes_on(WATCH_PERIOD) {
             if let Some(status) = launch.enclave.try_wait()? {
                 return Err(anyhow!("the store has ended ({status})"));
             }
-            let config = self.mesh.join(CONFIG).metadata().and_then(|it| it.modified()).ok();
-            if std::mem::replace(&mut config_seen, config) == config
-                && looked.elapsed() < BRIEFING_PERIOD
-            {
+            if !(launch.names.refresh() | changes.is_due()) {
                 continue;
             }
             // A directory that is half copied is no reason to stop, and nor is a platform that restarts.
             let floor = tallyguard_platform::ping(launch.machine, FLOOR_TIMEOUT);
             let floor = floor.unwrap_or(launch.told.signer_floor);
-            if let Ok(mesh) = MeshDir::open(&self.mesh)
-                && let Ok(briefing) = briefing_for(&mesh, launch.machine, floor)
-                && briefing != launch.told
-            {
+            let store = (launch.machine, &*self.data_dir);
+            let briefing = MeshDir::open(&self.mesh)
+                .and_then(|mesh| briefing_for(&mesh, store, floor, &mut launch.names));
+            let stores = launch.names.addresses().clone();
+            let briefing = briefing.unwrap_or(HostBriefing { stores, ..launch.told.clone() });
+            if briefing != launch.told {
                 let line = serde_json::to_string(&briefing)? + "\n";
                 launch.input.write_all(line.as_bytes()).context("the store reads no input")?;
                 launch.told = briefing;
             }
-            looked = Instant::now();
         }
         Ok(())
     }
@@ -148,11 +145,13 @@ impl StoreJob {
             }
             answer => answer.context("cannot ask the platform for its signer floor"),
         }?;
+        let mut names = StoreNames::default();
+        let briefing = briefing_for(&mesh, (host.key, &self.data_dir), signer_floor, &mut names)?;
         let settings = StoreSettings {
             agent: tallyguard_daemon::resolve(agent)?,
             listen: listen_address(&host.store, self.bind)?,
             metrics: self.metrics,
-            briefing: briefing_for(&mesh, host.key, signer_floor)?,
+            briefing: HostBriefing { stores: names.await_first_lookups().clone(), ..briefing },
             capacity: Some(host.capacity.0),
         };
         let manifest = SignedManifest::load(&self.manifest)?;
@@ -179,6 +178,7 @@ impl StoreJob {
             enclave,
             input,
             told: settings.briefing,
+            names,
             machine: host.key,
             started: Instant::now(),
         })

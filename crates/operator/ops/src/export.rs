@@ -8,6 +8,7 @@ use crate::records::exported::EXPORTED;
 use crate::records::mesh_dir::{AUTHORITY, CELLS, CONFIG, MACHINES};
 use crate::records::register::Register;
 use crate::stores::plan::{plan_path, store_manifest_path};
+use crate::volumes::redirects::REDIRECTS;
 use crate::{MeshDir, invalid};
 use anyhow::{Context, Result};
 use std::collections::BTreeSet;
@@ -63,12 +64,16 @@ fn needed_files(mesh: &MeshDir, machines: &[Name]) -> Result<Vec<PathBuf>> {
     Ok(files)
 }
 
-/// What nodes start from, and what lets a merge believe a machine's charters.
+/// What nodes start from, what lets a merge believe a machine's charters, and the tombstones of retired cells.
 fn files_of_cells(mesh: &Path) -> Result<Vec<PathBuf>> {
     let is_needed = |path: &PathBuf| {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
         let is_a = |kind| name.starts_with(kind) && name.ends_with(".json");
-        name == RULES || name.ends_with(".manifest") || is_a("charter") || is_a("activation-")
+        name == RULES
+            || name == REDIRECTS
+            || name.ends_with(".manifest")
+            || is_a("charter")
+            || is_a("activation-")
     };
     let mut files = Vec::new();
     for dir in list(&mesh.join(CELLS))? {

@@ -10,7 +10,7 @@ use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use serde::Deserialize;
 use std::io::{self, BufRead, BufReader, Read, Write};
-use std::net::{TcpStream, ToSocketAddrs};
+use std::net::TcpStream;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tallyguard_sdk::protocol::{EnclaveSigned, Hash, Secret};
@@ -112,7 +112,8 @@ impl ServerOrigin {
         let config = client_config(ServerVerifier::AnyKey, None);
         let tls =
             ClientConnection::new(config.into(), self.name.clone()).map_err(io::Error::other)?;
-        let socket = TimedSocket::connect((&*self.name.to_str(), self.port), timeout)?;
+        let socket =
+            TimedSocket::connect(&format!("{}:{}", self.authority.host(), self.port), timeout)?;
         let mut stream = StreamOwned::new(tls, socket);
         // No server may answer version 1.0 in chunks.
         let request =
@@ -164,9 +165,9 @@ fn time_left(started: Instant, timeout: Duration) -> io::Result<Duration> {
 }
 
 impl TimedSocket {
-    fn connect(to: impl ToSocketAddrs, timeout: Duration) -> io::Result<Self> {
+    fn connect(to: &str, timeout: Duration) -> io::Result<Self> {
         let (started, mut failure) = (Instant::now(), io::ErrorKind::NotFound.into());
-        for address in to.to_socket_addrs()? {
+        for address in tallyguard_io::resolve_all(to)? {
             match TcpStream::connect_timeout(&address, time_left(started, timeout)?) {
                 Ok(socket) => {
                     return socket.set_nodelay(true).and(Ok(Self { socket, started, timeout }));

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_channel::rustls::ClientConfig;
 use tallyguard_channel::{ChannelError, KeyPin, TlsIdentity, Trust, attest};
+use tallyguard_io::Endpoint;
 use tokio::io::{AsyncWrite, AsyncWriteExt, BufReader, copy_buf};
 use tokio::net::TcpStream;
 use tokio::sync::{Mutex, watch};
@@ -128,7 +129,7 @@ impl GateClient {
             it.as_ref().is_some_and(|known| known.address != address)
         };
         while let Ok(known) = attested.wait_for(is_elsewhere).await.map(|it| it.clone()) {
-            if let Ok(Ok(_)) = timeout(self.timeout, TcpStream::connect(&address)).await {
+            if let Ok(Ok(_)) = timeout(self.timeout, dial(&address)).await {
                 let (client, address) = (self.clone(), address.clone());
                 let found = tokio::task::spawn_blocking(move || client.attest_at(address)).await;
                 let is_new = |it: &AttestedGate| known.iter().all(|old| old.launch != it.launch);
@@ -224,7 +225,7 @@ impl GateClient {
         request: &GateRequest,
     ) -> Result<TlsStream<TcpStream>, ChannelError> {
         let opening = async {
-            let socket = TcpStream::connect(&gate.address).await?;
+            let socket = dial(&gate.address).await?;
             socket.set_nodelay(true)?;
             let name = socket.peer_addr()?.ip().into();
             let mut stream = TlsConnector::from(gate.tls.clone()).connect(name, socket).await?;
@@ -242,6 +243,11 @@ impl GateClient {
         };
         Err(ChannelError::BadArgument(format!("the program refused the connection: {why}")))
     }
+}
+
+/// It waits for no name server. An attestation does, if the name has no address yet.
+async fn dial(address: &str) -> io::Result<TcpStream> {
+    TcpStream::connect(&*Endpoint::new(address)?.refresh().known()).await
 }
 
 fn is_same(one: &Option<Arc<AttestedGate>>, other: &Option<Arc<AttestedGate>>) -> bool {

@@ -2,7 +2,7 @@
 
 use super::mending::shelf;
 use super::{await_copies, destroy_host, kv_on};
-use crate::support::{Local, comes_soon, run};
+use crate::support::{Local, eventually, run};
 use tallyguard_dev::{CellPlan, LocalNode};
 
 #[test]
@@ -24,8 +24,7 @@ fn stores_find_a_stopped_volume_whose_cell_has_been_given_up() {
 }
 
 #[test]
-#[should_panic = "a store keeps the retired volume"]
-fn known_issue_stores_delete_a_retired_volume_whose_cell_has_been_given_up() {
+fn stores_delete_a_retired_volume_whose_cell_has_been_given_up() {
     let mesh = Local::start(|options| {
         (options.cells, options.hosts) = (vec![CellPlan::new(3, 0); 2], 3);
     });
@@ -41,7 +40,9 @@ fn known_issue_stores_delete_a_retired_volume_whose_cell_has_been_given_up() {
     operator(&format!("cell retire --cell {name} --yes")).ok();
     operator(&format!("cell give-up --cell {name} --idle-are-stopped --yes")).ok();
     mesh.local.nodes().iter().filter(|node| node.cell == cell).for_each(LocalNode::kill);
+    operator("config export published").ok();
+    assert!(mesh.scratch(&format!("published/cells/{name}/redirects")).exists());
 
     host.start().unwrap();
-    assert!(comes_soon(|| !files.exists()), "a store keeps the retired volume");
+    eventually("the store deletes the retired volume", || (!files.exists()).then_some(()));
 }

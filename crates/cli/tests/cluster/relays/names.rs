@@ -11,7 +11,7 @@ use tallyguard_time::TimeServers;
 
 /// A name server that is silent holds a lookup for longer than a test may wait. A platform that ran
 /// as this namespace's root would look for other users in it.
-const WITH_OWN_NAMES: &str = r#"(cd "$TEST_HAS_OWN_NETWORK" &&
+pub(super) const WITH_OWN_NAMES: &str = r#"(cd "$TEST_HAS_OWN_NETWORK" &&
     printf 'nameserver 127.0.0.53\noptions timeout:30 attempts:5\n' > resolv.conf &&
     echo 'hosts: files dns' > nsswitch.conf && : > hosts &&
     for file in *; do mount --bind $file /etc/$file || exit; done) &&

@@ -18,9 +18,10 @@ mod trail;
 use crate::copied_volume::CopiedVolume;
 use crate::dating::MessageDate;
 use crate::envelope::{Envelope, Kind};
-use crate::ids::{MachineTag, VolumeId, prefix};
+use crate::frame::Answer;
+use crate::ids::{MachineTag, Route, VolumeId, prefix};
 use crate::keys::Secret;
-use crate::record::Record;
+use crate::record::{Record, VolumeState};
 use crate::store_settings::HostBriefing;
 use crate::token::Credentials;
 use crate::wire;
@@ -63,10 +64,13 @@ pub enum StoreRefusal {
     VersionTooLow { floor: u32 },
 }
 
+#[derive(Default)]
 struct OpenRead {
     /// The latest ask.
     ticket: u64,
     pace: RetryPace,
+    /// The cells that have said that they lack a volume with a tombstone.
+    unknown_in: BTreeSet<Route>,
 }
 
 struct SentRead {
@@ -90,6 +94,7 @@ struct CellQueue {
 pub struct HeadReader {
     store: Arc<Credentials>,
     listed: Vec<BelievedCell>,
+    tombstones: BTreeSet<VolumeId>,
     trails: BTreeMap<VolumeId, VolumeTrail>,
     open: BTreeMap<VolumeId, OpenRead>,
     cells: BTreeMap<BelievedCell, CellQueue>,
@@ -109,6 +114,7 @@ impl HeadReader {
         Self {
             store,
             listed: Vec::new(),
+            tombstones: BTreeSet::new(),
             trails: BTreeMap::new(),
             open: BTreeMap::new(),
             cells: BTreeMap::new(),
@@ -129,6 +135,7 @@ impl HeadReader {
     pub fn take_briefing(&mut self, briefing: &HostBriefing) {
         self.listed =
             briefing.cells.iter().map(|&it| BelievedCell::new(it, briefing.signer_floor)).collect();
+        self.tombstones.clone_from(&briefing.tombstones);
         self.revocations.take_briefing(&briefing.revoked);
     }
 
@@ -146,7 +153,7 @@ impl HeadReader {
         }
         let Some(OpenQuestion { cell, from, .. }) = question else { return };
         self.trails.insert(from.to_volume(), VolumeTrail::ending_at(cell));
-        self.open.insert(from.to_volume(), OpenRead { ticket: 0, pace: RetryPace::default() });
+        self.open.insert(from.to_volume(), OpenRead::default());
         self.ask_current_cell(from.to_volume(), now);
     }
 
@@ -166,7 +173,7 @@ impl HeadReader {
         if volume.manifest().signer_serial() >= self.store.identity().signer_serial {
             trail.take_manifest(volume);
         }
-        self.open.insert(volume.id(), OpenRead { ticket, pace: RetryPace::default() });
+        self.open.insert(volume.id(), OpenRead { ticket, ..OpenRead::default() });
         self.ask_current_cell(volume.id(), now);
         self.send(now);
     }
@@ -274,9 +281,21 @@ impl HeadReader {
             }
             return;
         }
-        let Some(read) = self.open.get(&volume) else { return };
+        let Some(read) = self.open.get_mut(&volume) else { return };
         let trail = self.trails.get_mut(&volume).expect("an open read has a trail");
-        match trail.take_answer(cell, lineage, reply.answer) {
+        let mut answer = reply.answer;
+        if matches!(answer, Answer::VolumeState(VolumeState::Unknown))
+            && self.tombstones.contains(&volume)
+            && trail.is_cold(&self.listed)
+        {
+            // A recovery can leave one volume in two cells, and the other may live on.
+            read.unknown_in.insert(cell.route);
+            let lacks_it = |it: &BelievedCell| read.unknown_in.contains(&it.route);
+            if !self.listed.is_empty() && self.listed.iter().all(lacks_it) {
+                answer = Answer::VolumeState(VolumeState::Destroyed);
+            }
+        }
+        match trail.take_answer(cell, lineage, answer) {
             TrailNews::Found(head) => {
                 if read.ticket == ticket {
                     self.open.remove(&volume);

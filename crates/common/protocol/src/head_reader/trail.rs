@@ -60,9 +60,14 @@ impl VolumeTrail {
         self.current.or_else(|| listed.iter().copied().find(|it| it.route == self.route))
     }
 
+    /// Whether it ends at a cell that the host no longer lists.
+    pub fn is_cold(&self, listed: &[BelievedCell]) -> bool {
+        listed.iter().all(|it| it.route != self.route)
+    }
+
     /// The cells to ask while that is silent. Only if the host no longer lists it is every other one believed.
     pub fn choices(&self, listed: &[BelievedCell]) -> impl Iterator<Item = BelievedCell> {
-        let is_gone = listed.iter().all(|it| it.route != self.route);
+        let is_gone = self.is_cold(listed);
         let is_new = |it: &BelievedCell| self.current.is_none_or(|current| current.id != it.id);
         let others = listed
             .iter()

@@ -413,3 +413,23 @@ fn a_stores_keys_only_read_and_a_programs_keys_read_no_other_volume() {
         assert_eq!(cell.sessions.open_request(&frame).err(), Some(BadFrame::Forged));
     }
 }
+
+#[test]
+fn a_given_up_cells_tombstone_counts_only_once_every_listed_cell_lacks_the_volume() {
+    let mut scene = Scene::new();
+    scene.cells = [0, 1].map(|_| Cell::new(&scene.bed.paper_cell())).into();
+    let cells = Vec::from_iter(scene.cells.iter().map(|it| it.reference));
+    let tombstones = [scene.volume.id()].into();
+    let briefing = HostBriefing { cells, tombstones, ..HostBriefing::default() };
+    scene.list(&[0, 1]);
+    assert_eq!(scene.read(), None);
+
+    scene.reader.take_briefing(&briefing);
+    let silent = scene.cells.pop().unwrap();
+    assert_eq!(scene.read(), None);
+    scene.cells.push(silent);
+    assert_eq!(scene.wait(), Some(ReadHead::Destroyed));
+
+    scene.put(1, VolumeState::Live(live(7, 1)));
+    assert_eq!(scene.read(), Some(ReadHead::Live(live(7, 1))));
+}

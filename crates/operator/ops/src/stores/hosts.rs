@@ -3,12 +3,11 @@
 use crate::files::config::{HostConfig, Name};
 use crate::records::floor_records;
 use crate::records::mesh_dir::CONFIG;
-use crate::{MeshDir, in_parallel, invalid};
+use crate::{MeshDir, invalid};
 use anyhow::Result;
 use std::ops::Deref;
 use tallyguard_protocol::group::StoreGroup;
 use tallyguard_protocol::ids::{MachineTag, PublicKey};
-use tallyguard_protocol::store_settings::StoreAddresses;
 
 #[derive(Debug, Clone, PartialEq)]
 pub struct StoreHost {
@@ -73,23 +72,5 @@ impl StoreHosts {
     pub fn only_in(mut self, group: &StoreGroup) -> Self {
         self.0.retain(|host| group.zone_of(host.key).is_some());
         self
-    }
-
-    /// A name that does not resolve is left out, and so counts as a store that is down.
-    pub fn addresses(&self) -> StoreAddresses {
-        const LOOKUPS_AT_ONCE: usize = 16;
-        let resolve = |host: &StoreHost| match tallyguard_daemon::resolve(&host.store) {
-            Ok(address) => Some((host.key, address)),
-            Err(why) => {
-                let (name, at) = (&host.machine, &host.store);
-                tallyguard_daemon::logging::say(format_args!(
-                    "warning: cannot find the store of {name} at {at}: {why}"
-                ));
-                None
-            }
-        };
-        let shares = self.0.chunks(self.0.len().div_ceil(LOOKUPS_AT_ONCE).max(1));
-        let found = in_parallel(shares, |share| Vec::from_iter(share.iter().filter_map(resolve)));
-        StoreAddresses(found.into_iter().flatten().collect())
     }
 }

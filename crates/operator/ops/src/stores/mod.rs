@@ -7,6 +7,7 @@ pub mod briefing;
 pub mod counting;
 pub mod hosts;
 mod line;
+pub mod names;
 pub mod outdated;
 pub mod plan;
 pub mod planner;

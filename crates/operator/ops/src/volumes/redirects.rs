@@ -10,11 +10,12 @@ use crate::records::mesh_dir::CELLS;
 use crate::{MeshDir, invalid};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::admin::Review;
 use tallyguard_protocol::census::Whereabouts;
 use tallyguard_protocol::floors::FloorLevels;
-use tallyguard_protocol::ids::Route;
+use tallyguard_protocol::ids::{Route, VolumeId};
 use tallyguard_protocol::transfer::FromCell;
 use tallyguard_protocol::wire::Format;
 
@@ -64,11 +65,23 @@ impl Redirects {
 
 /// What the directory still has of the cell on `route`, which the config need not list.
 pub(crate) fn former_cell(mesh: &MeshDir, route: Route) -> Result<Option<Cell>> {
-    let mut cells = list(&mesh.path.join(CELLS))?.into_iter().filter_map(|dir| {
+    let mut cells = cells_on_file(mesh)?;
+    Ok(cells.find(|cell| cell.rules().is_ok_and(|rules| rules.lineage().route() == route)))
+}
+
+fn cells_on_file(mesh: &MeshDir) -> Result<impl Iterator<Item = Cell>> {
+    Ok(list(&mesh.path.join(CELLS))?.into_iter().filter_map(|dir| {
         let name = dir.file_name()?.to_str()?.parse().ok()?;
         Some(Cell::new(&mesh.path, &mesh.authority, &CellConfig { name, seats: Vec::new() }))
-    });
-    Ok(cells.find(|cell| cell.rules().is_ok_and(|rules| rules.lineage().route() == route)))
+    }))
+}
+
+/// The volumes that given-up cells have signed as destroyed. A file that cannot be believed only frees nothing.
+pub(crate) fn tombstones(mesh: &MeshDir) -> Result<BTreeSet<VolumeId>> {
+    let given_up = cells_on_file(mesh)?.filter(|cell| !cell.is_founded());
+    let saved = Vec::from_iter(given_up.filter_map(|cell| Redirects::load_if_there(&cell).ok()?));
+    let rows = saved.iter().flat_map(|it| it.rows.rows());
+    Ok(rows.filter(|it| it.1 == Whereabouts::Destroyed).map(|it| it.0).collect())
 }
 
 /// The given-up cell on `route` and its rows, if it was retired.

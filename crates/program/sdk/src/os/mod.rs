@@ -24,6 +24,7 @@ mod segment_files;
 mod segment_hashes;
 mod settings;
 mod stamps;
+mod store_addresses;
 mod store_sockets;
 mod stored;
 mod synced;
@@ -139,7 +140,7 @@ fn disk_over_stores(
         Error::BadLaunch(format!("the volume has copies, but the host's setting {name} is missing"))
     })?;
     let stores = TcpStores::beside(link, &enclave.credentials, addresses).map_err(no_threads)?;
-    CopiesDisk::new(&enclave.credentials, stores, options)
+    CopiesDisk::new(&enclave.credentials, stores.following(enclave.dir.clone()), options)
 }
 
 fn own_disk(enclave: &Enclave, purpose: Purpose) -> Result<DirDisk, Error> {

@@ -5,6 +5,7 @@
 //! thread when they are first needed, since sealing a large piece would hold up a record. The beats have
 //! one too, since the others can wait for the volume's lock.
 
+use super::store_addresses::LatestAddresses;
 use super::store_sockets::StoreSockets;
 use super::tcp_link::check_poll;
 use super::{TcpLink, tell_host, with_signals_blocked};
@@ -14,6 +15,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, TryRecvError};
 use std::sync::{Arc, Mutex, MutexGuard};
+use tallyguard_enclave::Dir;
 use tallyguard_protocol::ids::PublicKey;
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::store_link::StoreLink;
@@ -24,7 +26,7 @@ const WAKE: Token = Token(0);
 
 /// One launch's attested links to the stores of its group, over TCP.
 pub struct TcpStores {
-    addresses: StoreAddresses,
+    addresses: LatestAddresses,
     main: Arc<StoreSockets>,
     /// None once the instance has ended.
     running: Mutex<Option<RunningStores>>,
@@ -75,7 +77,15 @@ impl TcpStores {
             sealing_key: Secret::from_bytes([0; 32]),
         };
         let running = RunningStores { credentials, beats, bulk: None };
+        let addresses = LatestAddresses::new(addresses);
         Ok(Self { addresses, main: link.share_poll()?, running: Mutex::new(Some(running)) })
+    }
+
+    /// Takes later addresses from the launch's directory, where `tallyguard run` puts them.
+    #[must_use]
+    pub fn following(mut self, dir: Dir) -> Self {
+        self.addresses.dir = Some(dir);
+        self
     }
 
     fn running(&self) -> MutexGuard<'_, Option<RunningStores>> {
@@ -96,7 +106,7 @@ impl StoreNetwork for TcpStores {
     }
 
     fn dial(&self, link: StoreLinkId, machine: PublicKey) -> io::Result<()> {
-        let address = *self.addresses.0.get(&machine).ok_or(io::ErrorKind::NotFound)?;
+        let address = self.addresses.of(machine)?;
         let mut running = self.running();
         let running = running.as_mut().ok_or(io::ErrorKind::NotConnected)?;
         let cipher = StoreLink::dial(&running.credentials, machine);
