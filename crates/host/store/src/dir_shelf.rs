@@ -35,17 +35,30 @@ const SPLICE_PIECE: u64 = 1 << 20;
 /// A log is filled with zeros this far ahead, more as it grows. A sync then has no size or extent to record.
 const LEAST_AHEAD: u64 = 48 << 10;
 const MOST_AHEAD: u64 = 1 << 20;
+/// Only so many volumes keep their directories open, so that idle ones cannot use up the descriptors.
+const MOST_KEPT_OPEN: usize = 512;
 
 /// The shelf of a real store.
 #[derive(Debug)]
 pub struct DirShelf {
     root: Dir,
-    volumes: Mutex<HashMap<VolumeId, Arc<VolumeShelf>>>,
+    volumes: Mutex<HashMap<VolumeId, KnownVolume>>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
+struct KnownVolume {
+    /// None if each operation opens it afresh.
+    dir: Option<Dir>,
+    notes: Arc<VolumeNotes>,
+}
+
 struct VolumeShelf {
     dir: Dir,
+    notes: Arc<VolumeNotes>,
+}
+
+#[derive(Debug, Default)]
+struct VolumeNotes {
     marks: Mutex<HashMap<FileName, ChangeMark>>,
     /// What the label should hold. It is locked while the label is replaced.
     label: Mutex<Bytes>,
@@ -194,7 +207,7 @@ impl DirShelf {
         Ok(ShelfReply::Room { free, size })
     }
 
-    fn make(&self, volume: VolumeId) -> io::Result<Arc<VolumeShelf>> {
+    fn make(&self, volume: VolumeId) -> io::Result<VolumeShelf> {
         let (name, parent) = (volume.to_string(), self.root.prepare_sync()?);
         if subdirectory(&self.root, &name).is_err_and(|it| it.kind() == ErrorKind::NotADirectory) {
             set_aside(&self.root, &name)?;
@@ -203,11 +216,20 @@ impl DirShelf {
             Ok(()) | Err(Errno::EXIST) => parent.sync()?,
             Err(error) => return Err(error.into()),
         }
-        let (marks, label, checked) = Default::default();
-        let shelf =
-            Arc::new(VolumeShelf { dir: subdirectory(&self.root, &name)?, marks, label, checked });
-        lock(&self.volumes).insert(volume, shelf.clone());
-        Ok(shelf)
+        let (dir, notes) = (subdirectory(&self.root, &name)?, Arc::<VolumeNotes>::default());
+        let mut volumes = lock(&self.volumes);
+        let was_kept = volumes.get(&volume).is_some_and(|it| it.dir.is_some());
+        let kept = (was_kept || volumes.len() < MOST_KEPT_OPEN).then(|| dir.clone());
+        volumes.insert(volume, KnownVolume { dir: kept, notes: notes.clone() });
+        Ok(VolumeShelf { dir, notes })
+    }
+
+    /// The notes show a directory that was put in the old one's place, as they show files that were.
+    fn opened(&self, volume: VolumeId) -> io::Result<VolumeShelf> {
+        let known = lock(&self.volumes).get(&volume).cloned();
+        let KnownVolume { dir, notes } = known.ok_or(ErrorKind::NotFound)?;
+        let dir = dir.map_or_else(|| subdirectory(&self.root, &volume.to_string()), Ok)?;
+        Ok(VolumeShelf { dir, notes })
     }
 
     fn erase(&self, volume: VolumeId) -> io::Result<()> {
@@ -231,7 +253,7 @@ impl Shelf for DirShelf {
             ShelfOp::Probe => return self.probe(),
             ShelfOp::On(volume, op) => (volume, op),
         };
-        let opened = || lock(&self.volumes).get(volume).cloned().ok_or(ErrorKind::NotFound);
+        let opened = || self.opened(*volume);
         match op {
             VolumeOp::Open(label) => return self.make(*volume)?.open(label),
             VolumeOp::Look => return opened()?.look(),
@@ -258,7 +280,7 @@ impl VolumeShelf {
     fn open(&self, label: &Bytes) -> io::Result<ShelfReply> {
         let directory = self.dir.prepare_sync()?;
         let checked = read_whole(&self.dir, CHECKED, MAX_CHECKED).unwrap_or_default();
-        *lock(&self.checked) = CHECKED_FORMAT.decode(&checked).unwrap_or_default();
+        *lock(&self.notes.checked) = CHECKED_FORMAT.decode(&checked).unwrap_or_default();
         for name in self.dir.list()? {
             let is_data = FileName::parse(&name).is_some();
             if !(is_data || name.ends_with(DRAFT_SUFFIX) || [LABEL, CHECKED].contains(&&*name)) {
@@ -278,18 +300,18 @@ impl VolumeShelf {
                 file.sync_data()?;
                 rustix::fs::fadvise(&file, 0, None, Advice::DontNeed)?;
                 let found = file.metadata()?;
-                let standing = match lock(&self.checked).get(&parsed) {
+                let standing = match lock(&self.notes.checked).get(&parsed) {
                     _ if !parsed.is_segment() => FileStanding::Untouched,
                     Some(&hashed) if hashed == stamp_of(&found) => FileStanding::Untouched,
                     _ => FileStanding::Foreign,
                 };
                 let (stamp, attributes) = (Some(stamp_of(&found)), attributes_of(&found));
-                lock(&self.marks).insert(parsed, ChangeMark { stamp, attributes, standing });
+                lock(&self.notes.marks).insert(parsed, ChangeMark { stamp, attributes, standing });
             }
         }
         match read_label(&self.dir) {
             Ok(old) => {
-                *lock(&self.label) = old.clone();
+                *lock(&self.notes.label) = old.clone();
                 // A full disk must not keep the store from serving what it has.
                 _ = (old != label).then(|| self.label(label));
             }
@@ -305,7 +327,7 @@ impl VolumeShelf {
         let file = self.dir.create(&draft)?;
         file.write_all_at(label, 0)?;
         file.sync_data()?;
-        let mut expected = lock(&self.label);
+        let mut expected = lock(&self.notes.label);
         self.dir.rename(&draft, LABEL)?;
         *expected = label.clone();
         drop(expected);
@@ -314,14 +336,14 @@ impl VolumeShelf {
 
     fn look(&self) -> io::Result<ShelfReply> {
         self.dir.check_in_place()?;
-        if *lock(&self.label) != read_label(&self.dir)? {
+        if *lock(&self.notes.label) != read_label(&self.dir)? {
             return Err(io::Error::other(format!("{:?} has changed", self.dir.path().join(LABEL))));
         }
         let mut files = Vec::new();
         for name in self.dir.list()? {
             let Some(file) = FileName::parse(&name) else { continue };
             // The lock keeps a write from beginning and ending between the look and the comparison.
-            let mut marks = lock(&self.marks);
+            let mut marks = lock(&self.notes.marks);
             let found = match self.dir.open_if_regular(&name) {
                 Err(error) if error.kind() == ErrorKind::PermissionDenied => {
                     files.push(ShelvedFile { file, length: 0, standing: FileStanding::Unreadable });
@@ -401,7 +423,7 @@ impl VolumeShelf {
         }
         let mut reply = ShelfReply::Done;
         if let Some(log) = log {
-            let mut marks = lock(&self.marks);
+            let mut marks = lock(&self.notes.marks);
             let mark = marks.entry(log).or_default();
             mark.compare(log, &found);
             // The store could not vouch for what lies before these bytes.
@@ -429,13 +451,13 @@ impl VolumeShelf {
 
     fn mark(&self, name: FileName, file: &File) -> io::Result<()> {
         let found = file.metadata()?;
-        lock(&self.marks).entry(name).or_default().note(&found);
+        lock(&self.notes.marks).entry(name).or_default().note(&found);
         Ok(())
     }
 
     fn name(&self, draft: FileSlot, file: FileName) -> io::Result<()> {
         let (directory, opened) = (self.dir.prepare_sync()?, self.dir.open(&name_of(draft))?);
-        lock(&self.marks).remove(&file);
+        lock(&self.notes.marks).remove(&file);
         self.free_if_unreadable(&file.to_string())?;
         self.dir.rename(&name_of(draft), &file.to_string())?;
         self.mark(file, &opened)?;
@@ -445,7 +467,7 @@ impl VolumeShelf {
     }
 
     fn note_check(&self, segment: FileName, is_sound: bool) -> io::Result<()> {
-        let (mut checked, marks) = (lock(&self.checked), lock(&self.marks));
+        let (mut checked, marks) = (lock(&self.notes.checked), lock(&self.notes.marks));
         checked.extend(marks.get(&segment).and_then(|mark| Some((segment, mark.stamp?))));
         checked.retain(|file, _| marks.contains_key(file) && (is_sound || *file != segment));
         drop(marks);
@@ -483,7 +505,7 @@ impl VolumeShelf {
     }
 
     fn remove(&self, slots: &[FileSlot]) -> io::Result<()> {
-        lock(&self.marks).retain(|file, _| !slots.contains(&FileSlot::Named(*file)));
+        lock(&self.notes.marks).retain(|file, _| !slots.contains(&FileSlot::Named(*file)));
         slots.iter().try_for_each(|slot| self.dir.remove_if_present(&name_of(*slot)))
     }
 }

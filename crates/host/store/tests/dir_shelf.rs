@@ -250,3 +250,31 @@ fn a_log_with_a_new_mode_or_link_takes_an_append_and_is_said_to_be_touched_once(
         assert_eq!(replies, [ShelfReply::Touched(LOG), ShelfReply::Done]);
     }
 }
+
+#[test]
+fn many_volumes_take_few_descriptors_and_the_last_still_notices_a_restore() {
+    let root = tempfile::tempdir().unwrap();
+    let shelf = OpenShelf(DirShelf::new(Dir::at(root.path()).unwrap()));
+    for volume in 0..600u128 {
+        let open = VolumeOp::Open("label".into());
+        shelf.0.run(&ShelfOp::On(VolumeId(volume.to_be_bytes()), open)).unwrap();
+    }
+    let open =
+        fs::read_dir("/proc/self/fd").unwrap().filter_map(|it| fs::read_link(it.ok()?.path()).ok());
+    let place = root.path().canonicalize().unwrap();
+    assert!(open.filter(|it| it.starts_with(&place)).count() < 550);
+
+    shelf.touched(VolumeOp::Open("label".into()));
+    shelf.add_a_segment();
+    shelf.write(FileSlot::Named(LOG), 0).unwrap();
+    assert_eq!(shelf.touched(VolumeOp::Look), []);
+    let (dir, old) = (root.path().join(VOLUME.to_string()), root.path().join("old"));
+    fs::rename(&dir, &old).unwrap();
+    assert!(shelf.run(VolumeOp::Look).is_err());
+    fs::create_dir(&dir).unwrap();
+    for file in fs::read_dir(old).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), dir.join(file.file_name())).unwrap();
+    }
+    assert!(shelf.write(FileSlot::Named(LOG), 5).is_err());
+    assert!(shelf.standings(VolumeOp::Look).contains(&(SEGMENT, FileStanding::Foreign)));
+}
