@@ -14,7 +14,7 @@ use std::process::ExitCode;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex, Weak};
 use std::task::{Context, Poll, Waker};
-use tallyguard_sdk::{Code, Error, Volume};
+use tallyguard_sdk::{Code, Error, Stall, Volume};
 use tallyguard_time::LimitError;
 
 /// Reading pauses while unanswered requests hold this many bytes. It is well below the volume's
@@ -172,11 +172,19 @@ fn serve<R: DeserializeOwned>(
 /// answers' files: a successor has its own, and a full disk only stops a checkpoint.
 pub(crate) fn close(volume: Volume) -> Option<Code> {
     let error = volume.close().wait().err()?;
-    let kind = error.io_kind()?;
-    (!matches!(kind, io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)).then(|| {
-        eprintln!("error: {error}");
+    is_unchecked(&error).then(|| {
+        eprintln!("error: the close has not found the volume's files sound: {error}");
         error.code()
     })
+}
+
+fn is_unchecked(error: &Error) -> bool {
+    match (error, error.io_kind()) {
+        (Error::InDoubt(cause), _) => is_unchecked(cause),
+        (_, Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)) => false,
+        (Error::Unavailable(Stall::DiskStalled), _) | (_, Some(_)) => true,
+        _ => false,
+    }
 }
 
 /// Ends a program that is idle when its instance ends, with a last line that says why.
@@ -291,7 +299,39 @@ pub fn write_line(output: &mut impl Write, ok: bool, fields: Value) -> io::Resul
 mod tests {
     use super::*;
     use std::time::Duration;
+    use tallyguard_sdk::protocol::Hash;
     use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
+    use tallyguard_sdk::{Completion, Disk, DiskOp, FileName, Options, blocking};
+
+    /// It never ends the reading of the files that a close asks for.
+    struct StallsAtTheClose(MemoryDisk);
+
+    impl Disk for StallsAtTheClose {
+        fn submit(&self, op: DiskOp, done: Completion) {
+            match op {
+                DiskOp::Check { is_thorough: true } => std::mem::forget(done),
+                op => self.0.submit(op, done),
+            }
+        }
+
+        fn read_block(
+            &self,
+            file: FileName,
+            at: u32,
+            length: u32,
+            hash: Hash,
+        ) -> io::Result<Vec<u8>> {
+            self.0.read_block(file, at, length, hash)
+        }
+    }
+
+    #[test]
+    fn a_close_that_could_not_read_the_files_fails_the_program() {
+        let (mesh, disk) = (MemoryMesh::new(0), StallsAtTheClose(MemoryDisk::default()));
+        let options = Options { timeout: Duration::from_secs(3), ..Options::default() };
+        let volume = blocking::Volume::open(mesh.launch("v"), disk, mesh.link(), options).unwrap();
+        assert_eq!(close(volume.pipelined().clone()), Some(Code::Unavailable));
+    }
 
     #[test]
     fn an_instance_that_finds_itself_fenced_ends_the_program_with_no_request() {

@@ -53,7 +53,9 @@ impl CopiesWorld {
         let value = self.rng.chance(0.85).then(|| format!("{id}.{seq}"));
         let width = self.rng.one_of(&[0, 40, self.plan.widest_value]);
         let taken = self.cores(id).instance.transact(|transaction| match &value {
-            Some(value) => transaction.put(key, format!("{value:width$}")),
+            Some(value) => {
+                transaction.put(key, value.clone() + &" ".repeat(width.saturating_sub(value.len())))
+            }
             None => transaction.delete(key),
         });
         let line = self.begin(id, Op::Write { seq, key: key.into(), value, counter: None });

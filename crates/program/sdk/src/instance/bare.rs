@@ -50,6 +50,8 @@ pub(crate) struct BareInstance {
     calls: u64,
     ticks: u64,
     pub(super) timeout_ticks: u64,
+    /// A close does not time out before this tick, since its disk was still getting further.
+    close_deadline: u64,
     /// Those in which an owner has waited for the mesh, since its last answer.
     unanswered_ticks: u8,
 }
@@ -73,6 +75,7 @@ impl BareInstance {
             channel,
             purpose: launch.purpose,
             calls: 0,
+            close_deadline: 0,
             ticks: 0,
             timeout_ticks,
             unanswered_ticks: 0,
@@ -206,6 +209,14 @@ impl BareInstance {
         self.end_on(result);
     }
 
+    /// Gives a boot its whole timeout again, and so a close that waits for nothing but the disk.
+    pub(super) fn note_disks_progress(&mut self) {
+        self.claimant().into_iter().for_each(Claimant::note_progress);
+        if self.ownership.course == Course::Close && self.ownership.is_settled() {
+            self.close_deadline = self.ticks.saturating_add(self.timeout_ticks);
+        }
+    }
+
     pub(super) fn mesh_is_silent(&self) -> bool {
         self.unanswered_ticks >= SILENCE_TICKS
     }
@@ -270,8 +281,10 @@ impl BareInstance {
 
     pub(super) fn outcome(&self, ticket: &Ticket) -> Option<Result<u64, Error>> {
         let watermarks = &self.ownership.watermarks;
-        let must_wait = ticket.kind == CallKind::Close && self.ownership.heals_before_closing;
-        let late = self.ticks > ticket.deadline && !must_wait;
+        let is_a_close = ticket.kind == CallKind::Close;
+        let must_wait = is_a_close && self.ownership.heals_before_closing;
+        let deadline = ticket.deadline.max(if is_a_close { self.close_deadline } else { 0 });
+        let late = self.ticks > deadline && !must_wait;
         let end = self.ended().or(self.put_off_end.as_deref().filter(|_| !must_wait));
         let failure = end.cloned().or(late.then_some(Error::Unavailable(Stall::Timeout)));
         let alive = self.ended().is_none();

@@ -367,7 +367,12 @@ impl Instance {
                 let asked = next.map(|op| self.ask_disk(op));
                 self.bare.end_on(asked);
             }
-            (Storage::Owning(owner), _) => owner.disk_done(lane, result, &mut self.bare),
+            (Storage::Owning(owner), _) => {
+                if result.is_ok() {
+                    self.bare.note_disks_progress();
+                }
+                owner.disk_done(lane, result, &mut self.bare)
+            }
             _ => {}
         }
         self.drive();
@@ -385,6 +390,11 @@ impl Instance {
             Storage::None => false,
         };
         self.bare.wants_tick() || storage_waits
+    }
+
+    /// Says that a long operation of the disk has got further. Its time so far then counts against no boot or close.
+    pub fn note_disks_progress(&mut self) {
+        self.with_bare(BareInstance::note_disks_progress);
     }
 
     /// Lets one [`crate::TICK`] pass, for resends and timeouts.

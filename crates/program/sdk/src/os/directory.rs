@@ -89,7 +89,7 @@ impl Directory {
         Self { only_verifies: true, ..Self::new(dir) }
     }
 
-    /// Has `progress` called while a [`DiskOp::Sync`] gets further, since that can outlast a boot's timeout.
+    /// Has `progress` called while a boot's or a close's reading of the files gets further, since that can outlast a timeout.
     pub fn report_progress(&self, progress: impl Fn() + Send + Sync + 'static) {
         _ = self.progress.set(Box::new(progress));
     }
@@ -268,11 +268,20 @@ impl Directory {
         }
     }
 
+    fn note_progress(&self) {
+        self.progress.get().iter().for_each(|it| it());
+    }
+
     fn check_needed(&self, is_thorough: bool) -> io::Result<()> {
         let checked = self.needed().check(&self.dir);
         let rereadings = self.needed().rereadings(is_thorough);
-        let check =
-            |it: Rereading| if is_thorough { it.check_on_disk(&self.dir) } else { it.check() };
+        let check = |it: Rereading| {
+            if is_thorough {
+                it.check_on_disk(&self.dir, &|| self.note_progress())
+            } else {
+                it.check()
+            }
+        };
         checked.and_then(|()| rereadings.into_iter().try_for_each(check))
     }
 
@@ -568,13 +577,12 @@ impl Directory {
         *self.needed() = NeededFiles::inherit(&self.dir, boot)?;
         self.room.note_boot(self.needed().bytes());
         *self.held() = None;
-        let (files, reply) =
-            match found.clone().sync(&|| self.progress.get().iter().for_each(|it| it())) {
-                Ok(synced) if synced.is_settled() => (synced, DiskReply::Done),
-                Ok(synced) => (synced, DiskReply::Doubted),
-                Err(error) if error.kind() == CHANGED => (found.unproven(), DiskReply::Changed),
-                Err(error) => return Err(error),
-            };
+        let (files, reply) = match found.clone().sync(&|| self.note_progress()) {
+            Ok(synced) if synced.is_settled() => (synced, DiskReply::Done),
+            Ok(synced) => (synced, DiskReply::Doubted),
+            Err(error) if error.kind() == CHANGED => (found.unproven(), DiskReply::Changed),
+            Err(error) => return Err(error),
+        };
         *self.inherited() = Some(files);
         Ok(reply)
     }

@@ -176,9 +176,9 @@ impl Rereading {
     }
 
     /// The next boot will read the disk, and not the cache.
-    pub fn check_on_disk(self, dir: &Dir) -> io::Result<()> {
+    pub fn check_on_disk(self, dir: &Dir, progress: &dyn Fn()) -> io::Result<()> {
         let stored = StoredFile::sync(dir, &self.0.to_string(), &self.1, CachedPages::Drop)?;
-        intact_if(stored.starts_with(self.2), self.0)
+        intact_if(stored.reporting(progress).starts_with(self.2), self.0)
     }
 }
 

@@ -202,6 +202,26 @@ fn a_close_outwaits_its_timeout_for_room_to_heal() {
 }
 
 #[test]
+fn a_close_waits_for_as_long_as_its_reading_of_the_files_gets_further() {
+    for gets_further in [true, false] {
+        let (mut rig, owner) = bereft();
+        let close = rig.instance(owner).close().unwrap();
+        while rig.step_where(|event| !matches!(event, Event::Write(_, op) if is_a_check(op))) {}
+        for _ in 0..1000 {
+            gets_further.then(|| rig.instance(owner).note_disks_progress());
+            rig.instance(owner).tick();
+        }
+        let stalled = Some(Err(Error::Unavailable(Stall::DiskStalled)));
+        assert_eq!(rig.instance(owner).outcome(&close), stalled.filter(|_| !gets_further));
+        if gets_further {
+            answer(&mut rig, owner, is_a_check, Ok(DiskReply::Damaged));
+            rig.wait(owner, close).unwrap();
+            assert_eq!(after_a_power_cut(&mut rig), Ok(content(&[("a", "1")])));
+        }
+    }
+}
+
+#[test]
 fn a_close_that_heals_outwaits_a_silent_mesh_and_a_slow_disk() {
     for answers in 0..2 {
         let (mut rig, owner) = bereft();

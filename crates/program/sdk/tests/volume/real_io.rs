@@ -476,6 +476,8 @@ fn a_boots_sync_reports_each_piece_that_it_has_read_back() {
     let verified = vec![(log(10), Fingerprint::of(&bytes[..]).unwrap())];
     boot.perform(DiskOp::Sync(BootFiles { verified, unfinished: Vec::new() })).unwrap();
     assert!(reports.try_iter().count() >= 5);
+    boot.perform(DiskOp::Check { is_thorough: true }).unwrap();
+    assert!(reports.try_iter().count() >= 5, "so does a close");
 }
 
 #[test]

@@ -46,6 +46,39 @@ fn an_owner_ends_if_its_stores_have_no_room_to_write_its_state_afresh() {
 }
 
 #[test]
+fn an_owner_carries_on_for_as_long_as_slow_links_take_its_state() {
+    holds(|world| {
+        world.plan.widest_value = 400_000;
+        let owner = world.write_alone(0)?;
+        (0..40).try_for_each(|_| world.write(owner))?;
+        world.mesh.down_until = world.now + ms(2000);
+        world.write_a_key(owner);
+        world.run_for(ms(2000))?;
+        world.link_bytes_per_s = Some(20_000);
+        world.recover(world.mesh.record);
+        world.run_for(ms(200_000))?;
+        world.link_bytes_per_s = None;
+        world.programs[owner].ended.as_ref().map_or(Ok(()), |why| Err(why.to_string()))?;
+        world.write(owner)
+    });
+}
+
+#[test]
+fn no_standby_takes_over_from_an_owner_whose_writes_each_need_seconds_of_its_links() {
+    holds(|world| {
+        let (owner, _) = world.serve()?;
+        world.traffic_until = world.now;
+        world.run_for(ms(1000))?;
+        (world.plan.widest_value, world.link_bytes_per_s) = (1_000_000, Some(200_000));
+        for _ in 0..8 {
+            world.write_a_key(owner);
+            world.run_for(ms(9000))?;
+        }
+        if world.owner() == Some(owner) { Ok(()) } else { Err("it was deposed".into()) }
+    });
+}
+
+#[test]
 fn the_links_for_segments_hear_of_the_new_claim_too() {
     holds(|world| {
         (world.plan.options.spills, world.plan.widest_value) = (SpillLimits::scaled_to(600), 700);
