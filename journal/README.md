@@ -173,6 +173,8 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [The store](stores.md) | How does a party with no key vouch for a copy, mend it from hostile peers, and know when to give it up? |
 | | [Slow host disks](slow-host-disks.md) | What does a slow disk do to a volume with one copy? |
 | | [Copies under load](copies-at-scale.md) | What do lost hosts, slow disks, real power cuts and a whole fleet's boot do to three copies? |
+| | [The stores' addresses](stores-addresses.md) | How does a running launch hear that a store has moved, and whom does a store look up? |
+| | [A store's room](stores-room.md) | How does a store learn that room is free, and whose word lets it delete a copy? |
 | | [Hostile stores](hostile-stores.md) | How can each attack on copies be shown to have teeth, and what could a hostile host use up? |
 | | [The scrub](scrub.md) | How often can a store hash its files? |
 | | [Large volumes in the benchmark](benchmark-large-volumes.md) | Why did the fleet run late when it cloned 100 MB? |

@@ -1,14 +1,18 @@
-# A launch never learns its stores' new addresses
+# A launch never learned its stores' new addresses
 
-Status: open
+Status: fixed
 Found by: a tester of the project's outside assumptions
 
-**How it shows.** A standby that started during 2 s without DNS said that it was ready, and never took over. An owner lost each store that came back
+**How it showed.** A standby that started during 2 s without DNS said that it was ready, and never took over. An owner lost each store that came back
 on a new address.
 
-**Cause.** `run_copies::settings` looks each name up once, and leaves out those that fail.
+**Cause.** `run` looked each name up once, left out those that failed, and had no way to tell a running launch anything.
 
-**The fix to try.** Have `run` go on looking names up and pass new addresses to the launch, as a store's supervisor does. Say that a standby is ready
-only once it has reached enough stores.
+**Fix.** `run` goes on looking the names up, with the resolver and the cache that nodes and relays have, and follows the config too. It writes new addresses to
+a file in the launch's directory, which the SDK reads at each dial. [The stores' addresses](../stores-addresses.md) has the other channels that were weighed.
 
-**Test.** `known_issue_a_running_program_follows_a_store_to_its_new_address`. None shows an outage of DNS.
+**Tests.** `a_running_program_follows_a_store_to_its_new_address`, `a_standby_that_starts_without_dns_takes_over_once_that_is_back` and
+`a_later_address_replaces_the_first_and_outlasts_its_file`.
+
+**Cost.** Each `run` has up to two more threads, which sleep, and one with copies looks up at most six names every 5 s. A dial costs one more `openat`. A `run` that is killed
+leaves a small directory, which the next one removes. A program that was built with the SDK of 0.7 still keeps its first addresses.

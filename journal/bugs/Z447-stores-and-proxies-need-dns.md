@@ -1,14 +1,18 @@
-# A large mesh's stores, and proxies, stop connecting without DNS
+# A large mesh's stores, and proxies, stopped connecting without DNS
 
-Status: open
+Status: fixed
 Found by: a tester of the project's outside assumptions
 
-**How it shows.** With 600 hosts listed by name and DNS down for 30 s, running stores did not dial each other again. A proxy whose gate is given by
-name took no new connection.
+**How it showed.** With 600 hosts listed by name and DNS down for 30 s, running stores did not dial each other again. With a silent name server, a store that died was
+not started again. A proxy whose gate is given by name took no new connection.
 
-**Cause.** `briefing_for` looks up every host of the mesh, and `NamedHost::called` remembers only 256. `GateClient::open_at` looks its name up for
-each connection.
+**Cause.** `briefing_for` looked up every host of the mesh, on the thread that watches the store, and the resolver remembers only 256 names that nobody holds.
+The proxy and `attest` asked the system for each connection.
 
-**The fix to try.** Look up only the hosts of the store's own groups, and hold an `Endpoint` wherever a name is dialled.
+**Fix.** A store's supervisor holds the names of the hosts that have been in one of its groups, or in a group that replaced one. It waits only for a name's first lookup, and
+never forgets an address. The proxy and `attest` use the same resolver as everything else.
 
-**Tests.** None. It needs hundreds of hosts, and a resolver of the test's own.
+**Tests.** `a_store_looks_up_only_its_groups_hosts_and_keeps_their_addresses_without_dns` and `an_attestation_and_a_proxy_outlast_their_name_server`.
+
+**Cost.** A host needs the new plan, and not only the new config, to dial a new peer that is listed by name. An export has both. In a mesh of 2,000 named hosts, a store makes
+about one lookup a second, by the code, where it made 67.

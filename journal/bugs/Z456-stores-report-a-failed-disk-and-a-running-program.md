@@ -1,13 +1,21 @@
-# Stores report a failed disk or a running program that is none
+# Stores reported a failed disk or a running program that was none
 
-Status: open
+Status: fixed
 Found by: a tester of the project's outside assumptions
 
-**How it shows.** One `cp -al` gave each store a disk failure, and a `chmod -R` every 3 s failed a write. 90 s after a host had lost power, `volume
+**How it showed.** One `cp -al` gave each store a disk failure, and a `chmod -R` every 3 s failed a write. 90 s after a host had lost power, `volume
 copies` said that the program ran there.
 
-**Cause.** `VolumeShelf::write` fails when a log's change time has moved. `Replica::owners_machine` goes by the link, and not by its beats.
+**Cause.** A write failed when a log's change time had moved. A store named the owner by its link, and not by what came on that.
 
-**The fix to try.** Read the log again, and count nothing if it is the same. Go by the last beat.
+**Fix.** The shelf writes to a log whose change time alone has moved, and says so. The store reads the log again before it vouches for another record, and counts a failure only if a record is
+gone. It names an owner only if that has sent something in the last 15 s.
 
-**Tests.** `known_issue_a_store_names_no_owner_whose_beats_have_long_stopped` and `known_issue_a_log_whose_mode_has_changed_takes_an_append`.
+Two simpler fixes were dropped on paper. Comparing only the log's last bytes misses a damaged backup that was restored in place. Reading the log again at once forgets half a record, and if
+every host is touched together, no peer has the rest either. So the store waits for the record's end, and keeps its old index if the new one ends alike.
+
+**Tests.** `a_log_with_a_new_mode_or_link_takes_an_append_and_is_said_to_be_touched_once`, `a_log_that_every_host_touches_before_every_piece_costs_no_link_and_no_disk_failure`,
+`a_log_that_was_restored_in_place_gives_no_false_receipt`, which catches the planted bug `StoreBelievesATouchedLog`, and `a_store_names_no_owner_whose_beats_have_long_stopped`.
+
+**Cost.** The first write after such a change waits for one reading of the log. A `chmod` that changes no mode still looks like a restore to a segment, so the store hashes those again
+before its next receipt.
