@@ -81,6 +81,17 @@ All of those try to undo a piece or to hold it back. Finishing the write needs n
 | A buffer that cannot be read fails the whole call | Keeping its first piece | A host can kill the writer and have its memory released before we look. |
 | The same for writes through the cache | | It was not built. The kernel keeps a page locked during such a request, so reading a buffer that maps that page would never end. |
 
+These are three runs of each release in turn, through Perl on a mount, on a crowded machine. Writes include their share of a last sync.
+
+| | Release 0.7 | Now |
+|---|---|---|
+| A write of 100 bytes, µs | 10 to 23 | 8 to 15 |
+| Of 4,096 bytes | 34 to 43 | 30 to 49 |
+| Of 5,000 bytes | 51 to 65 | 29 to 49 |
+| Of 4 MiB, ms | 25 to 35 | 31 to 36 |
+| The first read of those 40 MiB, ms | 12 to 17 | 42 to 54 |
+| Starting a process, with [the library for exit codes](exit-codes.md#the-library), ms | 2.8 to 3.9 | 3.1 to 3.5 |
+
 Our first draft compared the bound with what the limit on a file's size left. A later piece of a longer call then passed for the first, and the file grew too long. The new test found that.
 
 ## Privacy
