@@ -1,5 +1,6 @@
 //! `run` in a container, with its own users, processes, mounts and network.
 
+use crate::support::rehearsal::Rehearsal;
 use crate::support::{
     BINARY, Mesh, Process, Program, Signal, copy_files, descendants, eventually, freeze, is_alive,
     run, signal,
@@ -115,6 +116,28 @@ fn a_second_launch_in_one_container_notices_a_replaced_directory() {
     let third = Program::of(Process::spawn(command.arg(&mesh.dir)));
     assert!(third.boot.to_string().contains("restart the container"), "{}", third.boot);
     Program::of(kv_in_a_container(&mesh, &["--platform-dir=sockets"])).booted().put("a", "acked");
+}
+
+#[test]
+fn so_it_does_after_the_platform_has_restarted() {
+    if run(container().arg("true")).code != Some(0) || kernel_is_before_6_8() {
+        return eprintln!("SKIPPED a test of a second launch: it needs a container and Linux 6.8");
+    }
+    let (mut operator, _) = Rehearsal::set_up();
+    let restart = "stop host-1 platform; start host-1 platform --platform-dir sockets";
+    let printed = operator.shell(&format!(
+        r#"kv host-1 account-1 < /dev/null > /dev/null; mv host-1/account-1 disk
+        mkdir sockets inside; mkfifo ended replaced; {restart}
+        unshare --map-root-user --mount sh -c 'mount --bind disk inside
+          "$@" < /dev/null; echo > ended; read _ < replaced; "$@" < /dev/null' sh \
+          tallyguard run kv --machine host-1 --mesh host-1/mesh --disk inside \
+          --manifest manifests/account-1.manifest 2>&1 &
+        boxed=$!; read _ < ended
+        cp -r disk copy; mv disk old; mv copy disk; {restart}
+        echo > replaced; wait $boxed || true"#
+    ));
+    assert!(printed.contains(r#""ok":true"#), "{printed}");
+    assert!(printed.contains("restart the container"), "{printed}");
 }
 
 fn kernel_is_before_6_8() -> bool {

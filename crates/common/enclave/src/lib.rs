@@ -17,7 +17,7 @@ mod process;
 pub mod stand_in;
 
 pub use dir::{Dir, DirLock, DirSync, FileId, RemovedFile};
-pub use mount_source::KnownMounts;
+pub use mount_source::MountOrigin;
 pub use process::is_launched_process;
 pub use stand_in::StandIn;
 

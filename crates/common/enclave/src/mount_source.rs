@@ -6,18 +6,18 @@
 use crate::Dir;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{AtFlags, StatxFlags, statx};
-use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::OsStr;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use std::collections::BTreeSet;
+use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Seek};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::ffi::OsStrExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
 /// `STATX_MNT_ID_UNIQUE`, from Linux 6.8. The ids in the tables are used again, and these never are.
 const UNIQUE_MOUNT_ID: StatxFlags = StatxFlags::from_bits_retain(0x4000);
-const MOST_REMEMBERED: usize = 1 << 16;
 
 #[derive(Debug)]
 pub(crate) struct MountSource {
@@ -27,51 +27,27 @@ pub(crate) struct MountSource {
 }
 
 /// Where a mount came from when it was first seen. It has no open table, which would keep a container's mounts busy.
-#[derive(Debug, Clone)]
-struct MountOrigin {
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct MountOrigin {
     bound: MountLine,
     machines: Option<MachinesPath>,
 }
 
-/// The mounts from which containers have launched. A later launch cannot tell by itself that one has moved.
-#[derive(Debug, Default)]
-pub struct KnownMounts(Mutex<BTreeMap<u64, MountOrigin>>);
-
-impl KnownMounts {
-    /// Whether the mount that holds `dir` has moved since the first call for it. `tables` are the host's and the machine's.
-    pub fn has_moved(&self, dir: BorrowedFd, tables: &[File; 2]) -> io::Result<bool> {
-        let found = statx(dir, "", AtFlags::EMPTY_PATH, UNIQUE_MOUNT_ID)?;
-        if Dir::is_reachable(dir)? || found.stx_mask & UNIQUE_MOUNT_ID.bits() == 0 {
-            return Ok(false);
-        }
-        let known = || self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        let first = known().get(&found.stx_mnt_id).cloned();
-        if let Some(mut origin) = first {
-            return origin.has_moved(tables, true);
-        }
-        if let Some(origin) = MountOrigin::of(dir, tables)? {
-            let mut known = known();
-            if known.len() == MOST_REMEMBERED {
-                known.pop_first();
-            }
-            known.entry(found.stx_mnt_id).or_insert(origin);
-        }
-        Ok(false)
-    }
-}
-
 /// See proc_pid_mountinfo(5). Its paths stay escaped, since they are only compared.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 struct MountLine {
     id: u64,
     device: Vec<u8>,
+    #[serde(serialize_with = "put_path", deserialize_with = "take_path")]
     root: PathBuf,
+    #[serde(serialize_with = "put_path", deserialize_with = "take_path")]
     point: PathBuf,
 }
 
 /// Where the machine has what is bound.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 struct MachinesPath {
+    #[serde(serialize_with = "put_path", deserialize_with = "take_path")]
     path: PathBuf,
     /// The mounts along that path that lead elsewhere, and lay beneath it from the start.
     beneath: BTreeSet<u64>,
@@ -79,8 +55,16 @@ struct MachinesPath {
     is_in_question: bool,
 }
 
+/// A path need not be text.
+fn put_path<S: Serializer>(path: &Path, to: S) -> Result<S::Ok, S::Error> {
+    path.as_os_str().serialize(to)
+}
+
+fn take_path<'de, D: Deserializer<'de>>(from: D) -> Result<PathBuf, D::Error> {
+    OsString::deserialize(from).map(PathBuf::from)
+}
+
 impl MountSource {
-    /// None if the mount is not in its host's table.
     pub fn of(dir: impl AsFd, tables: [File; 2]) -> io::Result<Option<Self>> {
         Ok(MountOrigin::of(dir, &tables)?.map(|origin| Self { tables, origin: origin.into() }))
     }
@@ -93,14 +77,28 @@ impl MountSource {
 }
 
 impl MountOrigin {
-    fn of(dir: impl AsFd, [hosts, machines]: &[File; 2]) -> io::Result<Option<Self>> {
+    /// An id that no other mount has until the machine restarts. None if this process can follow the directory's
+    /// path, and so needs no table, or if the kernel has no such ids.
+    pub fn id_of(dir: BorrowedFd) -> io::Result<Option<u64>> {
+        let found = statx(dir, "", AtFlags::EMPTY_PATH, UNIQUE_MOUNT_ID)?;
+        let is_unique = found.stx_mask & UNIQUE_MOUNT_ID.bits() != 0;
+        Ok((is_unique && !Dir::is_reachable(dir)?).then_some(found.stx_mnt_id))
+    }
+
+    /// None if the mount is not in its host's table.
+    pub fn of(dir: impl AsFd, [hosts, machines]: &[File; 2]) -> io::Result<Option<Self>> {
         let id = statx(dir, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID)?.stx_mnt_id;
         let Some(bound) = MountLine::with_id(hosts, id)? else { return Ok(None) };
         Ok(Some(Self { machines: MachinesPath::of(&bound, machines)?, bound }))
     }
 
+    /// It reads the machine's table only if that `has_changed`.
     /// A table that changes while it is read can skip a line, so a missing one proves nothing.
-    fn has_moved(&mut self, [hosts, machines]: &[File; 2], has_changed: bool) -> io::Result<bool> {
+    pub fn has_moved(
+        &mut self,
+        [hosts, machines]: &[File; 2],
+        has_changed: bool,
+    ) -> io::Result<bool> {
         let is_renamed = |now: MountLine| now.root != self.bound.root;
         let is_replaced = self.machines.as_mut().map(|path| {
             path.is_in_question |= has_changed;

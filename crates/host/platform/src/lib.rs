@@ -11,6 +11,7 @@ mod enclosure;
 mod filter;
 mod image;
 mod isolation;
+mod known_mounts;
 mod messages;
 mod public_etc;
 mod resources;

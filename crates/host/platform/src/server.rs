@@ -4,6 +4,7 @@ use crate::address::{listen, listen_in};
 use crate::admission::{Doorway, Place};
 use crate::image::Images;
 use crate::isolation::Isolation;
+use crate::known_mounts::KnownMounts;
 use crate::messages::{
     FurtherFile, LaunchError, LaunchReply, LaunchRequest, ShimsReport, SignerFloor,
 };
@@ -20,7 +21,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_enclave::stand_in::{Handover, HostsMounts, Shielded, shield_memory};
-use tallyguard_enclave::{Dir, KnownMounts, channel};
+use tallyguard_enclave::{Dir, channel};
 use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::ids::PublicKey;
 use tallyguard_protocol::keys::Secret;
@@ -89,6 +90,7 @@ impl Server {
 
     /// Also listens on a socket in `dir`, for hosts in other network namespaces.
     pub fn listen_in(&mut self, dir: &Path) -> io::Result<()> {
+        self.mounts = KnownMounts::kept_in(Dir::at(dir)?, self.machine())?;
         listen_in(dir, self.machine()).map(|listener| self.listeners.push(listener))
     }
 
