@@ -10,6 +10,9 @@ use std::fs;
 use std::process::Command;
 use tallyguard_platform::tied_command;
 
+const SOCKETS: &[&str] = &["--platform-dir=sockets"];
+const REPLACE: &str = "cp -r disk copy && mv disk old && mv copy disk";
+
 fn container() -> Command {
     let mut unshare = tied_command("unshare");
     unshare.args(["--map-root-user", "--pid", "--net", "--mount-proc", "--kill-child"]);
@@ -31,7 +34,13 @@ fn mesh_with_sockets() -> Option<(Process, Mesh)> {
 
 /// The container sees the volume's directory under a name that the platform does not.
 fn kv_in_a_container(mesh: &Mesh, flags: &[&str]) -> Process {
-    let script = r#"mkdir -p disk inside && mount --bind disk inside && exec "$@""#;
+    kv_after(mesh, "true", flags)
+}
+
+/// The container first runs `steps`, in which `"$@"` is the same launch.
+fn kv_after(mesh: &Mesh, steps: &str, flags: &[&str]) -> Process {
+    let script =
+        &format!(r#"mkdir -p disk inside && mount --bind disk inside && {steps} && exec "$@""#);
     let mut command = container();
     command.current_dir(mesh.scratch("")).args(["sh", "-c", script, "sh", BINARY]);
     command.args(["run", "kv", "--volume=a", "--disk=inside", "--timeout=60", "--mesh"]);
@@ -42,7 +51,7 @@ fn kv_in_a_container(mesh: &Mesh, flags: &[&str]) -> Process {
 fn a_program_in_a_container_keeps_its_volume_through_the_platforms_socket() {
     let Some((_dev, mesh)) = mesh_with_sockets() else { return };
     Program::of(kv_in_a_container(&mesh, &[])).refused("unavailable", 3);
-    let mut kv = Program::of(kv_in_a_container(&mesh, &["--platform-dir=sockets"])).booted();
+    let mut kv = Program::of(kv_in_a_container(&mesh, SOCKETS)).booted();
     kv.put("key", "inside");
     assert_eq!(kv.finish(), Some(0));
     assert_eq!(mesh.kv("a", &mesh.scratch("disk")).booted().get("key").unwrap(), "inside");
@@ -52,7 +61,7 @@ fn a_program_in_a_container_keeps_its_volume_through_the_platforms_socket() {
 fn it_acks_nothing_more_once_the_machine_has_replaced_what_is_bound_there() {
     let Some((_dev, mesh)) = mesh_with_sockets() else { return };
     let (disk, copy) = (mesh.scratch("disk"), mesh.scratch("copy"));
-    let launch = || Program::of(kv_in_a_container(&mesh, &["--platform-dir=sockets"])).booted();
+    let launch = || Program::of(kv_in_a_container(&mesh, SOCKETS)).booted();
     let mut kv = launch();
     kv.put("key", "acked");
     copy_files(&disk, &copy);
@@ -81,7 +90,7 @@ fn nor_once_the_machine_has_mounted_another_disk_there() {
     ]);
     dev.arg("--dir").arg(&mesh.dir).env("TALLYGUARD_PLATFORM_DIR", mesh.scratch("sockets"));
     let machine = Process::spawn(&mut dev).expect_ready();
-    let mut kv = Program::of(kv_in_a_container(&mesh, &["--platform-dir=sockets"])).booted();
+    let mut kv = Program::of(kv_in_a_container(&mesh, SOCKETS)).booted();
     let mount = |words: &[&str], at: &str| {
         let mut mount = Command::new("nsenter");
         mount.args(["--preserve-credentials", "--user", "--mount", "--target"]);
@@ -101,21 +110,11 @@ fn a_second_launch_in_one_container_notices_a_replaced_directory() {
     if kernel_is_before_6_8() {
         return eprintln!("SKIPPED a test of a second launch: mounts have no unique ids here");
     }
-    let script = r#"mkdir -p disk inside && mount --bind disk inside &&
-        "$@" < /dev/null > /dev/null && "$@" < /dev/null > /dev/null &&
-        cp -r disk copy && mv disk old && mv copy disk && exec "$@""#;
-    let mut command = container();
-    command.current_dir(mesh.scratch("")).args(["sh", "-c", script, "sh", BINARY, "run", "kv"]);
-    command.args([
-        "--volume=a",
-        "--disk=inside",
-        "--timeout=60",
-        "--platform-dir=sockets",
-        "--mesh",
-    ]);
-    let third = Program::of(Process::spawn(command.arg(&mesh.dir)));
+    let launch = r#""$@" < /dev/null > /dev/null"#;
+    let third = kv_after(&mesh, &format!("{launch} && {launch} && {REPLACE}"), SOCKETS);
+    let third = Program::of(third);
     assert!(third.boot.to_string().contains("restart the container"), "{}", third.boot);
-    Program::of(kv_in_a_container(&mesh, &["--platform-dir=sockets"])).booted().put("a", "acked");
+    Program::of(kv_in_a_container(&mesh, SOCKETS)).booted().put("a", "acked");
 }
 
 #[test]
@@ -138,6 +137,13 @@ fn so_it_does_after_the_platform_has_restarted() {
     ));
     assert!(printed.contains(r#""ok":true"#), "{printed}");
     assert!(printed.contains("restart the container"), "{printed}");
+}
+
+#[test]
+fn limit_a_containers_first_launch_takes_a_replaced_directory_for_its_own() {
+    let Some((_dev, mesh)) = mesh_with_sockets() else { return };
+    Program::of(kv_after(&mesh, REPLACE, SOCKETS)).booted().put("key", "acked");
+    assert_eq!(mesh.kv("a", &mesh.scratch("old")).booted().get("key").unwrap(), "acked");
 }
 
 fn kernel_is_before_6_8() -> bool {

@@ -115,6 +115,20 @@ fn a_later_launch_proves_the_last_ack_of_an_owner_that_left_no_proof() {
 }
 
 #[test]
+fn limit_a_lost_last_write_goes_unnoticed_if_no_launch_has_outlived_its_ack() {
+    let mut rig = Rig::new(0);
+    rig.options.checkpoint_after = 1 << 20;
+    let owner = rig.boot(0).unwrap();
+    rig.put(owner, "key", "live").unwrap();
+    let (before_last, write) = (rig.head(), rig.start_put(owner, "key", "deleted"));
+    while rig.step_where(Event::is_disk) {}
+    let in_doubt = rig.files(0);
+    rig.wait(owner, write).unwrap();
+    assert_eq!(rig.files(0), in_doubt);
+    assert_eq!(judged(&mut rig, before_last, &in_doubt), Ok(content(&[("key", "live")])));
+}
+
+#[test]
 fn that_proof_goes_with_the_next_write_and_a_launch_that_writes_at_once_leaves_none() {
     let files_after = |rests: bool| {
         let mut rig = Rig::new(0);
