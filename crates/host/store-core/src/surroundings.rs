@@ -36,6 +36,10 @@ pub(crate) struct Surroundings {
     pub planned_groups: Vec<Hash>,
     /// For each group that the plan has replaced, the zones that have other machines since.
     pub changed_zones: BTreeMap<Hash, [bool; COPIES]>,
+    /// Those are from before a recovery.
+    pub is_export_old: bool,
+    /// The last write of each volume that the store saw acked before it started.
+    pub earlier_acks: BTreeMap<VolumeId, u64>,
     pub revoked: BTreeSet<MachineTag>,
     links: BTreeMap<LinkNumber, CallerLink>,
     /// A volume has lost files, so others may have too.
@@ -75,6 +79,8 @@ impl Surroundings {
             signer_serial: 0,
             planned_groups: Vec::new(),
             changed_zones: BTreeMap::new(),
+            is_export_old: false,
+            earlier_acks: BTreeMap::new(),
             revoked: BTreeSet::new(),
             links: BTreeMap::new(),
             doubts_the_disk: false,

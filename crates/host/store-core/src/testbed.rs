@@ -216,6 +216,12 @@ impl StoreFleet {
         self.stores[store].core.iter_mut().for_each(|core| core.take_briefing(briefing));
     }
 
+    /// See [`StoreCore::set_export_is_old`]. It lasts until the store is killed.
+    pub fn set_export_is_old(&mut self, store: usize, is_old: bool) {
+        self.stores[store].core.iter_mut().for_each(|core| core.set_export_is_old(is_old));
+        self.drain(store);
+    }
+
     /// See [`StoreInput::Revoked`]. It lasts until the store is killed.
     pub fn set_revoked(&mut self, now: Duration, store: usize, revoked: BTreeSet<MachineTag>) {
         self.run_until(now);

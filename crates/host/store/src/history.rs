@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tallyguard_copies::{HeadPosition, ReceiptReport, ReceiptedRecords};
+use tallyguard_layout::counter_of;
 use tallyguard_protocol::record::{Record, WINDOW};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +22,8 @@ pub(crate) struct VolumeHistory {
     began_after: Option<u64>,
     /// A time at which no later epoch had begun.
     lasted_until: Option<u64>,
+    /// The last write that a head has named. The files prove that ack only if its owner lived on for a second.
+    pub acked: u64,
 }
 
 impl VolumeHistory {
@@ -40,7 +43,9 @@ impl VolumeHistory {
         }
         self.lasted_until = asked_at.or(self.lasted_until);
         self.first_counter.get_or_insert(head.counter);
-        self.note_loss(lost) || is_new_epoch
+        let is_new_ack = counter_of(head.digest) > self.acked;
+        self.acked = self.acked.max(counter_of(head.digest));
+        self.note_loss(lost) || is_new_epoch || is_new_ack
     }
 
     /// It says whether that is news.

@@ -275,6 +275,11 @@ impl StoreHistory {
         }
     }
 
+    /// The last write of each volume that the store has seen acked.
+    pub fn acks(&self) -> impl Iterator<Item = (VolumeId, u64)> {
+        self.histories.volumes.iter().map(|(id, it)| (*id, it.acked))
+    }
+
     pub fn note_question(&mut self, volume: VolumeId, ticket: u64) {
         self.questions.insert(volume, (ticket, now()));
     }

@@ -93,6 +93,7 @@ impl StoreShell {
         let mut core = StoreCore::new(core, Duration::ZERO);
         core.set_signer_serial(credentials.identity().signer_serial);
         core.take_briefing(&settings.briefing);
+        core.remember_acks(history.acks());
         let mut shell = Self {
             core,
             history,
@@ -211,6 +212,7 @@ impl StoreShell {
                     self.agent.reader.take_briefing(&briefing);
                     self.core.take_briefing(&briefing);
                     self.briefing = briefing;
+                    self.judge_the_export();
                 }
                 WorkerNews::DirectoryLost(error) => return Err(error),
             }
@@ -270,9 +272,15 @@ impl StoreShell {
             self.give(StoreInput::Revoked(revoked));
         }
         while let Some(reading) = self.agent.reader.next_reading() {
+            self.judge_the_export();
             self.history.note_reading(&reading, self.core.lost_write(reading.volume));
             self.give(StoreInput::Head(reading));
         }
+    }
+
+    fn judge_the_export(&mut self) {
+        self.core.set_export_is_old(self.agent.reader.is_export_old());
+        self.carry_out_all();
     }
 
     fn greeted(&mut self, token: Token, outcome: Result<StoreLink, LinkError>) {
@@ -414,6 +422,10 @@ impl StoreShell {
 
     fn give(&mut self, input: StoreInput) {
         self.core.handle(self.now, input);
+        self.carry_out_all();
+    }
+
+    fn carry_out_all(&mut self) {
         while let Some(output) = self.core.next_output() {
             self.carry_out(output);
         }

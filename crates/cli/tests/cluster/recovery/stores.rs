@@ -4,7 +4,7 @@ use crate::copies::groups::drain;
 use crate::copies::mending::{await_equal_copies, await_metric, contents, shelf, write};
 use crate::copies::signing::{edit_config, json_of};
 use crate::copies::{await_copies, destroy_host, kv_on, on_host, with_hosts};
-use crate::support::{Local, Program, copy_files, eventually, run};
+use crate::support::{Local, Program, Signal, copy_files, eventually, run, signal};
 use std::collections::BTreeMap;
 
 #[test]
@@ -121,6 +121,27 @@ fn a_program_that_has_closed_leaves_proof_of_its_last_ack_with_one_copy_and_with
         programs.iter_mut().for_each(|it| assert_eq!(it.finish(), Some(0)));
     });
     // They are left with only their disks to go by.
+    mesh.local.hosts().iter().for_each(|host| host.start().unwrap());
+    launches().iter_mut().for_each(|it| Program::start(it).refused("mesh_behind", 5));
+}
+
+#[test]
+fn a_last_ack_is_not_lost_unnoticed_though_its_program_is_killed_and_the_next_only_reads() {
+    let mesh = with_hosts(3);
+    let launches =
+        || [mesh.run_command("kv", "one", &mesh.scratch("one")), on_host(&mesh, "kv", "ledger", 0)];
+    let mut programs = launches().map(|mut it| Program::start(&mut it).booted());
+    programs.iter_mut().for_each(|it| _ = it.put("key", "live"));
+    mesh.recover_from_old_logs(|| {
+        for program in &mut programs {
+            program.put("key", "deleted");
+            signal(program.pid(), Signal::KILL);
+        }
+        for mut launch in launches() {
+            assert_eq!(Program::start(&mut launch).booted().finish(), Some(0));
+        }
+        await_copies(&mesh, "ledger", 3);
+    });
     mesh.local.hosts().iter().for_each(|host| host.start().unwrap());
     launches().iter_mut().for_each(|it| Program::start(it).refused("mesh_behind", 5));
 }

@@ -51,7 +51,8 @@ impl RetryPace {
 pub(super) struct WelcomingCell {
     pub session: Session,
     pub lineage: Lineage,
-    generation: u16,
+    pub id: CellId,
+    pub generation: u16,
 }
 
 #[derive(Default)]
@@ -119,7 +120,8 @@ impl CellSession {
             // A node may outlive its identity, and must not lead the store back.
             (Ok(session), Some(certificate)) if certificate.generation >= least => {
                 let (lineage, generation) = (certificate.lineage, certificate.generation);
-                let welcomed = Some(WelcomingCell { session, lineage, generation });
+                let welcomed =
+                    Some(WelcomingCell { session, lineage, id: certificate.id(), generation });
                 *self = Self { welcomed, ..Self::default() };
                 return true;
             }

@@ -19,7 +19,7 @@ use crate::copied_volume::CopiedVolume;
 use crate::dating::MessageDate;
 use crate::envelope::{Envelope, Kind};
 use crate::frame::Answer;
-use crate::ids::{MachineTag, Route, VolumeId, prefix};
+use crate::ids::{CellId, MachineTag, Route, VolumeId, prefix};
 use crate::keys::Secret;
 use crate::record::{Record, VolumeState};
 use crate::store_settings::HostBriefing;
@@ -94,6 +94,8 @@ struct CellQueue {
 pub struct HeadReader {
     store: Arc<Credentials>,
     listed: Vec<BelievedCell>,
+    /// Of each cell that has been recovered, the latest generation and identity that it has met.
+    successors: BTreeMap<Route, (u16, CellId)>,
     tombstones: BTreeSet<VolumeId>,
     trails: BTreeMap<VolumeId, VolumeTrail>,
     open: BTreeMap<VolumeId, OpenRead>,
@@ -114,6 +116,7 @@ impl HeadReader {
         Self {
             store,
             listed: Vec::new(),
+            successors: BTreeMap::new(),
             tombstones: BTreeSet::new(),
             trails: BTreeMap::new(),
             open: BTreeMap::new(),
@@ -137,6 +140,12 @@ impl HeadReader {
             briefing.cells.iter().map(|&it| BelievedCell::new(it, briefing.signer_floor)).collect();
         self.tombstones.clone_from(&briefing.tombstones);
         self.revocations.take_briefing(&briefing.revoked);
+    }
+
+    /// Whether it has met a recovered cell that its host does not list, so that the host's export is from before that
+    /// recovery. This is known before any reading of that cell.
+    pub fn is_export_old(&self) -> bool {
+        self.successors.values().any(|(_, id)| self.listed.iter().all(|it| it.id != *id))
     }
 
     /// Asks one of the listed cells which machines are revoked, if that is due. Call it at least once a second.
@@ -251,6 +260,10 @@ impl HeadReader {
         let is_awaited = |(_, queue): &(_, &mut CellQueue)| queue.hello_tag == Some(welcome.tag);
         let Some((&cell, queue)) = self.cells.iter_mut().find(is_awaited) else { return };
         if queue.session.take_welcome(welcome, &mut self.output) {
+            if let Some(it) = queue.session.welcomed.as_ref().filter(|it| it.generation > 0) {
+                let latest = self.successors.entry(cell.route).or_insert((it.generation, it.id));
+                *latest = (it.generation, it.id).max(*latest);
+            }
             queue.window = ReadWindow::default();
             let waits = |volume: &&VolumeId| {
                 self.trails[*volume].choices(&self.listed).any(|it| it == cell)

@@ -383,6 +383,7 @@ fn it_follows_a_recovery_only_once_that_is_activated() {
     scene.cells[0] = Cell::of(&scene.paper, certificate, &secret);
     scene.put(0, VolumeState::Live(live(8, 0)));
     assert_eq!(scene.read(), None);
+    assert!(!scene.reader.is_export_old());
 
     let (cell, predecessors) = (scene.cells[0].reference.id, vec![pinned]);
     let activation = Activation { cell, generation: 1, predecessors, manifests_follow: true };
@@ -390,6 +391,10 @@ fn it_follows_a_recovery_only_once_that_is_activated() {
     assert_eq!(scene.wait(), None, "an older key than the volume's manifest has activated it");
     scene.cells[0].activation = Some(scene.bed.signer.sign(activation));
     assert_eq!(scene.wait(), Some(ReadHead::Live(live(8, 0))));
+    assert!(scene.reader.is_export_old());
+    scene.list(&[0]);
+    assert!(!scene.reader.is_export_old());
+    scene.list(&[]);
 
     scene.cells[0] = Cell::new(&scene.paper);
     assert_eq!(scene.read(), None, "a node that has outlived its identity led the store back");

@@ -127,7 +127,9 @@ impl HeadWatch {
 
     pub fn ask(&mut self, mut witness: Witness, around: &mut Surroundings) {
         let Some(volume) = self.wanted.take() else { return };
-        let acked = self.digest().map_or(0, counter_of);
+        // Files that lack that write may have been seeded from a backup on purpose.
+        let earlier = around.earlier_acks.get(&volume.id()).filter(|it| **it <= witness.sealed);
+        let acked = self.digest().map_or(0, counter_of).max(earlier.copied().unwrap_or(0));
         witness.note_write(acked, acked);
         let ticket = around.number();
         self.open = Some(HeadQuestion { ticket, cell: volume.cell(), witness });

@@ -3,6 +3,7 @@
 mod census;
 mod gossip;
 mod passes;
+mod recoveries;
 
 use crate::interface::JobPurpose;
 use crate::manifests::manifests_in;

@@ -1,0 +1,17 @@
+//! What a store must be told, so that it vouches for no head that a recovery has put back.
+
+use super::StoreCore;
+use tallyguard_protocol::ids::VolumeId;
+
+impl StoreCore {
+    /// Tells it the last write of each volume that it saw acked before it started. Call it before any input.
+    pub fn remember_acks(&mut self, acks: impl IntoIterator<Item = (VolumeId, u64)>) {
+        self.around.earlier_acks = acks.into_iter().collect();
+    }
+
+    /// Tells it whether its briefing is from before a recovery. Call it before any reading of the recovered cell,
+    /// and after the briefing that ends this.
+    pub fn set_export_is_old(&mut self, is_old: bool) {
+        self.around.is_export_old = is_old;
+    }
+}
