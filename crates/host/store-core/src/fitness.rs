@@ -2,8 +2,13 @@
 //!
 //! An unfit store counts for no tool, peer or metric. It still serves reads and boots, and takes what appends it can.
 
+mod pace;
+
+pub(crate) use pace::LATE_SYNC;
+
 use crate::ShelfReply;
 use crate::wake::NextWake;
+use pace::DiskPace;
 use std::collections::BTreeSet;
 use std::time::Duration;
 use std::{fmt, io};
@@ -52,6 +57,8 @@ impl fmt::Display for Unfitness {
 
 #[derive(Debug, Default)]
 pub(crate) struct Fitness {
+    /// A slow disk is still fit.
+    pub pace: DiskPace,
     disk: FitnessCheck,
     mesh: FitnessCheck,
     /// No probe that began since then has succeeded.

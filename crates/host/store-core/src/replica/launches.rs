@@ -202,7 +202,7 @@ impl Replica {
                 self.mending.hurry();
             }
             (ToStore::Claimed { epoch }, Some(claim)) if epoch == claim.epoch => {}
-            (ToStore::Substitute, _) => self.stand_in(around)?,
+            (ToStore::Substitute, _) => self.answer_call(link, around)?,
             (ToStore::Watch { volume, epoch }, _) if volume == self.id => {
                 caller.watch.get_or_insert_default().ask_again();
                 if self.heads.known.is_none_or(|it| it.epoch < epoch) {

@@ -8,6 +8,7 @@ mod fetch;
 mod files;
 mod heads;
 mod inflow;
+mod lateness;
 mod launches;
 mod leaving;
 mod log_index;
@@ -34,6 +35,7 @@ use fetch::Fetches;
 use files::Holdings;
 use heads::HeadWatch;
 use inflow::Inflow;
+use lateness::Lateness;
 use launches::LinkedLaunch;
 use leaving::Departure;
 use looks::{DirectoryLooks, ToolQuestion};
@@ -107,6 +109,7 @@ pub(crate) struct Replica {
     looks: DirectoryLooks,
     counts: Vec<ToolQuestion>,
     seconds: Seconds,
+    lateness: Lateness,
     /// When the store will next advance it, for want of any input.
     pub wake_at: Duration,
 }
@@ -165,6 +168,7 @@ impl Replica {
             looks,
             counts: Vec::new(),
             seconds: Seconds::default(),
+            lateness: Lateness::default(),
             wake_at: Duration::MAX,
         }
     }
@@ -261,6 +265,7 @@ impl Replica {
 
     fn submit(&mut self, task: DiskTask, op: VolumeOp, around: &mut Surroundings) {
         self.jobs += 1;
+        self.lateness.job_begins(task, around.now);
         around.use_disk(JobPurpose::Volume(self.id, task), ShelfOp::On(self.id, op));
     }
 
@@ -304,6 +309,7 @@ impl Replica {
         }
         self.answer_tools(around, wake);
         self.settle_seconds(around, wake);
+        self.tell_pace(around, wake);
         wake.at
     }
 
@@ -396,6 +402,7 @@ impl Replica {
         around: &mut Surroundings,
     ) {
         self.jobs -= 1;
+        self.lateness.job_ends(task, around);
         if let DiskTask::Open { takes_a_turn: true } = task {
             around.openings.give_back();
         }
