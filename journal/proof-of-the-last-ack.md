@@ -34,6 +34,5 @@ We first made the proof wait until every write was acked. But a record that is s
 
 ## What is left
 
-A program that is killed within a second of its last ack leaves no proof, and nor does one that drops its volume without a close in that second. Running stores still remember the ack. A later launch that only reads adds no proof,
-so a takeover or a SIGTERM in that second [leaves the same gap](bugs/Z591-a-replaced-owner-leaves-no-proof.md).
-A store that gets its copy from its peers, while no owner runs, does not get the proof.
+A program that is killed within a second of its last ack leaves no proof, and nor does one that drops its volume without a close in that second. [Later launches and the stores make up for that](bugs/Z591-a-replaced-owner-leaves-no-proof.md),
+if any of them outlives the ack.

@@ -14,6 +14,7 @@ Each store owns the state, in `.history`:
 
 - When its directory was begun. Only two things show that a directory was kept. One is the very file that the store last wrote, by its inode,
   its birth, and its two times being equal. The other is a history that an orderly stop has renamed to `.stopped`, with no `.history` beside it.
+  In place, the file `seal` must also be unchanged, which shows [a backup that was written over it](bugs/Z574-a-stopped-mark-vouched-for-a-backup.md).
   Every other directory is new, even one of release 0.7. A volume whose label has gone is new by itself.
 - The first head that it read of each volume since then, and any write that it has seen disappear.
 - When it last read an epoch before the present one.
@@ -50,4 +51,4 @@ or restored. No loss follows a count that passes, and a count can always come to
 - A loss between the disk's death and the count. The hostile zone can land its advance at once. Only three receipts for every write would prevent that.
 - A store that is down, whose disk may be dead, or one of 0.7. The count names them. One that is down and draining, revoked or unlisted counts as lost.
 - A snapshot, an old copy of a stopped store, or a log that is cut while the store is stopped. The history goes back with the files.
-- A backup that is written over the files of the same run of the store, if that store was not stopped and the copy does not keep the files' times.
+- A restore that puts back only the files that differ, while the history is the same as in its backup.

@@ -1,6 +1,6 @@
 # A container acked writes on a disk that had been swapped
 
-Status: fixed for mounts; open for a second launch in the same container
+Status: fixed
 Found by: the tester of the fixes of a volume's files
 
 **How it showed.** The machine mounted a copy of the volume over the path that a container had bound. Twenty more writes were acked, and the next container's launch was `stale`.
@@ -14,7 +14,12 @@ So it was when the directory was renamed, as in [Z417](Z417-a-container-acked-in
 
 **Cost.** One `poll` for each sync in a container, and a reading of the machine's table after each change to it.
 
-**Open.** A second launch in the container is handed the renamed directory, which has the latest state, and nothing in it tells of the old name. The fix to try is for the platform to remember each
-mount's first root, by `STATX_MNT_ID_UNIQUE`, which needs Linux 6.8. The test is `known_issue_a_second_launch_in_one_container_notices_a_replaced_directory`.
+**The second launch.** It is handed the renamed directory, which has the latest state, and nothing in it tells of the old name. So the platform remembers where each mount came from at its first launch, by `STATX_MNT_ID_UNIQUE`,
+and applies the enclave's own rule at each later one. That covers a rename, a disk mounted over the path and a swapped disk. It notes them beside its socket too, or restarting the platform would let a refused container in.
+It keeps no table open, since that would keep a container's mounts busy after its end. The tests are `a_second_launch_in_one_container_notices_a_replaced_directory` and `so_it_does_after_the_platform_has_restarted`.
+It costs a launch in a container two or three more readings of the tables, and one append for each new container.
 
-**What its tester tried.** Its script passes for a mounted and for a swapped disk. A second launch in one container still acks, as the known issues say.
+**What is beyond it.** A directory that is renamed before the container's first launch has the same lines in both tables as one that was bound under its new name. Before Linux 6.8 the ids of mounts are used again, so
+a new container that rightly binds the renamed directory could be taken for the old one, and be refused for good. [The limits](../../docs/understand/limits.md#a-container-launches-in-a-directory-that-was-replaced) state both.
+
+**What its tester tried,** before that. Its script passes for a mounted and for a swapped disk.

@@ -137,7 +137,7 @@ impl Dir {
     }
 
     /// Whether this process can follow the directory's path.
-    pub(crate) fn is_reachable(dir: BorrowedFd) -> io::Result<bool> {
+    pub fn is_reachable(dir: BorrowedFd) -> io::Result<bool> {
         Ok(Self::new(dir.try_clone_to_owned()?)?.0.reachable)
     }
 

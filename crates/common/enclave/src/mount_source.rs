@@ -3,7 +3,6 @@
 //! A path in a container keeps its text when the machine renames what is bound there, or mounts another disk in
 //! its place. Only those tables show it.
 
-use crate::Dir;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{AtFlags, StatxFlags, statx};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -77,12 +76,11 @@ impl MountSource {
 }
 
 impl MountOrigin {
-    /// An id that no other mount has until the machine restarts. None if this process can follow the directory's
-    /// path, and so needs no table, or if the kernel has no such ids.
+    /// An id that no other mount has until the machine restarts. None if the kernel has no such ids.
     pub fn id_of(dir: BorrowedFd) -> io::Result<Option<u64>> {
         let found = statx(dir, "", AtFlags::EMPTY_PATH, UNIQUE_MOUNT_ID)?;
         let is_unique = found.stx_mask & UNIQUE_MOUNT_ID.bits() != 0;
-        Ok((is_unique && !Dir::is_reachable(dir)?).then_some(found.stx_mnt_id))
+        Ok(is_unique.then_some(found.stx_mnt_id))
     }
 
     /// None if the mount is not in its host's table.

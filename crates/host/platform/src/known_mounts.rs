@@ -59,7 +59,9 @@ impl KnownMounts {
 
     /// Whether the mount that holds `dir` has moved since its first launch. `tables` are the host's and the machine's.
     pub fn has_moved(&self, dir: BorrowedFd, tables: &[File; 2]) -> io::Result<bool> {
-        let Some(id) = MountOrigin::id_of(dir)? else { return Ok(false) };
+        // An enclave goes by the directory's path if it can.
+        let is_bound = !Dir::is_reachable(dir)?;
+        let Some(id) = MountOrigin::id_of(dir)?.filter(|_| is_bound) else { return Ok(false) };
         let first = self.lock().origins.get(&id).cloned();
         if let Some(mut origin) = first {
             return origin.has_moved(tables, true);

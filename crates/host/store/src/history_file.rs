@@ -42,7 +42,7 @@ const SPARE_ENTRIES: usize = 1024;
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 enum HistoryEntry {
     /// The first.
-    Directory { kept_since: u64, file: FileIdentity, seal: ChangeTime },
+    Directory { kept_since: u64, file: FileIdentity, seal: SealStamp },
     /// None once the volume has been erased.
     Volume(VolumeId, Option<VolumeHistory>),
 }
@@ -54,14 +54,14 @@ fn identity_of(file: &File) -> io::Result<FileIdentity> {
     file.metadata().map(|it| (it.ino(), it.created().ok()))
 }
 
-type ChangeTime = (i64, i64);
+type SealStamp = (i64, i64);
 
-fn change_time_of_the_seal(dir: &Dir) -> io::Result<ChangeTime> {
+fn change_time_of_the_seal(dir: &Dir) -> io::Result<SealStamp> {
     dir.open(SEAL)?.metadata().map(|it| (it.ctime(), it.ctime_nsec()))
 }
 
 /// Keeps a seal that is there, so that a crash leaves the old history in force.
-fn make_the_seal(dir: &Dir) -> io::Result<ChangeTime> {
+fn make_the_seal(dir: &Dir) -> io::Result<SealStamp> {
     if dir.open_if_regular(SEAL)?.is_none() {
         dir.create(SEAL)?.write_all(b"If this file changes, the store counts as a new disk.\n")?;
     }
@@ -123,7 +123,7 @@ struct SavedHistory {
     file: File,
     /// How many more entries it should take.
     room: usize,
-    seal: ChangeTime,
+    seal: SealStamp,
 }
 
 #[derive(Debug, Clone)]
