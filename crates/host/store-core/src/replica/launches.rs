@@ -18,6 +18,8 @@ use tallyguard_protocol::record::WINDOW;
 
 /// How long the files of a state that a launch has asked about outlast its last read.
 const PIN_PATIENCE: Duration = Duration::from_secs(10);
+/// A host that loses power ends no link. This is long enough for any pause in a well owner's beats.
+const SIGNS_OF_LIFE: Duration = Duration::from_secs(15);
 /// One machine cannot crowd out the launches of another.
 const MAX_LINKS_OF_A_MACHINE: usize = 32;
 
@@ -34,6 +36,7 @@ pub(super) struct LinkedLaunch {
     /// It knows that this store is one of its homes, or has been told that it stands in.
     pub knows_the_holder: bool,
     pub untaken: usize,
+    heard_at: Duration,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -58,6 +61,10 @@ struct BootQuestion {
 impl LinkedLaunch {
     pub fn is_owner(&self) -> bool {
         self.claim.is_some_and(|it| it.awaits.is_none())
+    }
+
+    pub fn is_a_live_owner(&self, now: Duration) -> bool {
+        self.is_owner() && now < self.heard_at + SIGNS_OF_LIFE
     }
 
     pub fn may_append(&self) -> bool {
@@ -106,6 +113,7 @@ impl Replica {
             watch,
             knows_the_holder,
             untaken: 0,
+            heard_at: around.now,
         };
         self.launches.insert(link, linked);
     }
@@ -157,6 +165,7 @@ impl Replica {
         let is_idle_spare = self.is_idle_spare();
         let Some(caller) = self.launches.get_mut(&link) else { return Ok(()) };
         let now = around.now;
+        caller.heard_at = now;
         match (message, caller.claim) {
             (ToStore::Append(piece), Some(claim)) if self.owed.len() <= 2 * WINDOW as usize => {
                 self.take_ack(link, piece.acked);

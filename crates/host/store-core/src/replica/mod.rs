@@ -568,7 +568,11 @@ impl Replica {
             group: self.manifests.settled,
             bytes: self.bytes(),
             space: self.manifests.space(),
-            owner: self.owners_machine(),
+            owner: self
+                .launches
+                .values()
+                .find(|it| it.is_a_live_owner(around.now))
+                .map(|it| it.machine),
         }
     }
 

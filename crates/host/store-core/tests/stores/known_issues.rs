@@ -1,23 +1,8 @@
 //! What stores still get wrong. Each test asserts the right outcome, and is expected to fail.
 
 use crate::world::*;
-use tallyguard_copies::{FromStore, ToStore};
+use tallyguard_copies::ToStore;
 use tallyguard_protocol::record::WINDOW;
-use tallyguard_protocol::store_link::LinkPeer;
-
-#[test]
-#[should_panic = "a dead program is said to run"]
-fn known_issue_a_store_names_no_owner_whose_beats_have_long_stopped() {
-    let mut world = World::new(3, 0);
-    // Its host has lost power, so its links do not end.
-    let _owner = world.filled();
-    world.wait(90 * SECOND);
-    let count = ToStore::Count { volume: world.volume, head: world.head() };
-    let FromStore::Counted { status, .. } = world.call(1, LinkPeer::Visitor, count) else {
-        panic!()
-    };
-    assert_eq!(status.unwrap().owner, None, "a dead program is said to run");
-}
 
 #[test]
 #[should_panic = "the store indexes records without end"]

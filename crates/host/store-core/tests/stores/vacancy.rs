@@ -2,6 +2,7 @@
 
 use crate::world::*;
 use tallyguard_copies::{BEAT_INTERVAL, FromStore, ToStore, Vacancy};
+use tallyguard_protocol::store_link::LinkPeer;
 
 fn watched() -> (World, TestLaunch, TestLaunch) {
     let mut world = World::new(3, 0);
@@ -131,4 +132,22 @@ fn an_idle_volume_costs_the_mesh_few_readings() {
 fn vacancy_without_the_mesh_is_caught() {
     let bug = tallyguard_protocol::planted::Bug::VacantWithoutTheMesh;
     assert!(caught(bug, a_cells_outage_makes_no_epoch_vacant).contains("has begun a takeover"));
+}
+
+#[test]
+fn a_store_names_no_owner_whose_beats_have_long_stopped() {
+    let mut world = World::new(3, 0);
+    let mut owner = world.filled();
+    let named = |world: &mut World| {
+        let count = ToStore::Count { volume: world.volume, head: world.head() };
+        let FromStore::Counted { status, .. } = world.call(1, LinkPeer::Visitor, count) else {
+            panic!()
+        };
+        status.unwrap().owner
+    };
+    beat_for(&mut world, &mut owner, 120);
+    assert_eq!(named(&mut world), Some(owner.peer.machine));
+    // Its host has lost power, so its links do not end.
+    world.wait(20 * SECOND);
+    assert_eq!(named(&mut world), None, "a dead program is said to run");
 }
