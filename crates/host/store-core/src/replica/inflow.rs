@@ -37,7 +37,7 @@ pub(super) struct Inflow {
     writing: Vec<TakenPiece>,
     records: Vec<Scanned>,
     pub is_writing: bool,
-    /// The write that is outstanding covers bytes that the log had.
+    /// The record that is being written covers bytes that the log had.
     has_overwritten: bool,
     /// Of a checkpoint or a segment.
     draft: Option<Box<ArrivingDraft>>,
@@ -215,7 +215,11 @@ impl Replica {
             inflow.has_overwritten |= offset < length;
             end += piece.bytes.len() as u64;
             pieces.push(past(offset.max(piece.offset), piece.clone()));
+            let ends_a_record = piece.completes != Completes::Nothing;
             index.follow(&past(index.length, piece), &mut inflow.records);
+            if ends_a_record && inflow.has_overwritten {
+                break;
+            }
         }
         if Bug::ReceiptBeforeTheSync.is_planted() {
             self.finish_write(file, around);
@@ -313,8 +317,10 @@ impl Replica {
             inflow.records.drain(..).for_each(|record| index.add(record));
         }
         let mut pieces = std::mem::take(&mut inflow.writing);
-        // The index may describe bytes that are gone.
-        if inflow.has_overwritten {
+        // The index may describe bytes that are gone. A scan keeps only whole records, so it waits for this one's end.
+        if inflow.has_overwritten
+            && pieces.last().is_some_and(|it| it.completes != Completes::Nothing)
+        {
             self.files.change(file).expect("it was just written").unread =
                 Some(ScanStart::Beginning);
             (inflow.has_overwritten, self.may_have_chores) = (false, true);

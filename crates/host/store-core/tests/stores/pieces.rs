@@ -32,3 +32,22 @@ fn a_small_piece_is_taken_though_the_next_is_slow_to_come() {
     world.wait(2 * SECOND);
     assert_eq!(world.last_words(&owner), vec![Some(FromStore::Taken { file, end }); 3]);
 }
+
+#[test]
+fn a_record_that_a_new_link_begins_again_gets_its_receipts() {
+    let mut world = World::new(3, 0);
+    let mut owner = world.filled();
+    owner.pen().piece_length = SMALL_PIECE.get();
+    let pieces = Vec::from_iter(owner.pen().record(3 << 20).into_iter().map(ToStore::Append));
+    for sent in [&pieces[..100], &pieces] {
+        (0..3).for_each(|store| world.hang_up(&mut owner, store));
+        world.redial(&mut owner, &[]);
+        for piece in sent {
+            world.tell_all(&owner, piece.clone());
+            world.wait(SECOND / 100);
+        }
+        world.wait(2 * SECOND);
+    }
+    let digest = owner.pen().digest;
+    assert_eq!(world.receipts(&owner, digest).len(), 3);
+}
