@@ -159,10 +159,8 @@ impl Inbox {
         step(&self.0, |state| state.instance.check_files());
     }
 
-    pub(crate) fn note_boots_progress(&self) {
-        step(&self.0, |state| {
-            state.instance.with_bare(|bare| _ = bare.claimant().map(|it| it.note_progress()));
-        });
+    pub(crate) fn note_disks_progress(&self) {
+        step(&self.0, |state| state.instance.note_disks_progress());
     }
 
     pub(crate) fn hear_stores(&self, word: crate::instance::StoresWord) {

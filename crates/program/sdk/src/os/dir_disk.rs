@@ -61,7 +61,7 @@ impl DirDisk {
 
 impl Disk for DirDisk {
     fn attach(&self, volume: Inbox) {
-        self.files.report_progress(move || volume.note_boots_progress());
+        self.files.report_progress(move || volume.note_disks_progress());
     }
 
     fn submit(&self, op: DiskOp, done: Completion) {
