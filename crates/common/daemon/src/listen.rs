@@ -6,6 +6,7 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::os::fd::AsFd;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
+use tallyguard_io::send_at_once;
 
 /// Room for a whole zone's hosts to come back at once.
 const BACKLOG: i32 = 4096;
@@ -35,16 +36,6 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     };
     rustix::net::listen(&listener, BACKLOG)?;
     Ok(listener)
-}
-
-/// Makes a TCP socket send what it is given without waiting.
-///
-/// Our links gather their own packets. BBR, the default on some systems, would space those out and
-/// now and then allow only four in flight. Reno does neither, but a machine or a route may forbid it.
-pub fn send_at_once(socket: impl AsFd) -> io::Result<()> {
-    rustix::net::sockopt::set_tcp_nodelay(&socket, true)?;
-    rustix::net::sockopt::set_tcp_congestion(&socket, "reno").ok();
-    Ok(())
 }
 
 /// Has the kernel end a silent link whose far end has lost power, or is behind a firewall now.

@@ -20,6 +20,6 @@ pub use clients::{Client, ClientTable, ConnectionId, MAX_UNSENT};
 pub use dial::refuse_self_connection;
 pub use endpoint::{Endpoint, known_names, recall_names, resolve, resolve_all};
 pub use rate_limit::RateLimit;
-pub use socket::Socket;
+pub use socket::{Socket, send_at_once};
 pub use stream::{Envelopes, ReadBuffer, ReadError, Stream};
 pub use threads::{spawn, spawn_pool};

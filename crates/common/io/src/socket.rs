@@ -6,6 +6,16 @@ use mio::{Interest, Registry, Token};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd};
 
+/// Makes a TCP socket send what it is given without waiting.
+///
+/// Our links gather their own packets. BBR, the default on some systems, would space those out and
+/// now and then allow only four in flight. Reno does neither, but a machine or a route may forbid it.
+pub fn send_at_once(socket: impl AsFd) -> io::Result<()> {
+    rustix::net::sockopt::set_tcp_nodelay(&socket, true)?;
+    rustix::net::sockopt::set_tcp_congestion(&socket, "reno").ok();
+    Ok(())
+}
+
 pub struct Socket {
     stream: TcpStream,
     readable: bool,

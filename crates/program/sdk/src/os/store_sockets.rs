@@ -1,7 +1,7 @@
 //! A launch's attested TCP links of one use, one to each store of its group. Whoever polls serves them.
 
 use super::tell_host;
-use crate::copies::{StoreInbox, StoreLinkId};
+use crate::copies::{LinkUse, StoreInbox, StoreLinkId};
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Registry, Token};
@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 use tallyguard_copies::{FromStore, StoreMessage, ToStore};
-use tallyguard_io::{Socket, refuse_self_connection};
+use tallyguard_io::{Socket, refuse_self_connection, send_at_once};
 use tallyguard_protocol::store_link::{LinkError, StoreLink};
 
 const MOST_STORES: usize = 6;
@@ -77,7 +77,11 @@ impl StoreSockets {
         cipher: StoreLink,
     ) -> io::Result<()> {
         let stream = refuse_self_connection(TcpStream::connect(address)?, address)?;
-        stream.set_nodelay(true)?;
+        match link.purpose {
+            // Many links under BBR overrun a shared queue, and their beats then wait for lost packets.
+            LinkUse::Main => send_at_once(&stream)?,
+            LinkUse::Bulk => stream.set_nodelay(true)?,
+        }
         sockopt::set_tcp_user_timeout(&stream, SILENCE_LIMIT_MS)?;
         sockopt::set_socket_keepalive(&stream, true)?;
         sockopt::set_tcp_keepidle(&stream, PROBE_INTERVAL)?;
