@@ -176,6 +176,9 @@ pub enum News {
         /// That owner's.
         epoch: u64,
     },
+    /// Such a standby claims the head of its next [`DiskOp::List`] once that ends, so its stores must first show that it
+    /// may. With None it needs no such grounds.
+    Challenges(Option<crate::copies::Challenge>),
     /// A recovery has left this owner with no claim. It lists the disk as a boot does, and then claims again.
     /// Until then any append may end as [`DiskReply::Damaged`].
     Recovered,

@@ -123,7 +123,10 @@ impl Inventories {
                 needs
             }
             News::Acked(digest) => self.states[&digest].0.clone(),
-            News::StandsBy { .. } | News::WritesWait(_) | News::MeshIsSilent(_) => return Ok(()),
+            News::StandsBy { .. }
+            | News::Challenges(_)
+            | News::WritesWait(_)
+            | News::MeshIsSilent(_) => return Ok(()),
             News::Ended => {
                 self.writers.remove(&id);
                 return Ok(());

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_sdk::copies::{BEAT_INTERVAL, BlockTicket, CopiesCore, CopiesOutput};
-use tallyguard_sdk::instance::{Instance, Launch, Output, Purpose};
+use tallyguard_sdk::instance::{Instance, Launch, Output, Purpose, StoresWord};
 use tallyguard_sdk::{DiskOp, Ends, Error, FileKind, Lane, TICK};
 
 pub struct LaunchCores {
@@ -176,12 +176,14 @@ impl CopiesWorld {
                 self.programs[id].is_logging &= lane != Lane::Main;
                 self.cores(id).instance.disk_done(lane, result);
             }
+            CopiesOutput::Word(StoresWord::KeepWriting) if self.is_old(id) => {}
             CopiesOutput::Word(word) => {
                 log!(self, "program {id} hears {word:?}");
                 self.cores(id).instance.hear_stores(word);
             }
             CopiesOutput::Block(ticket, result) => self.end_read(id, ticket, result),
             CopiesOutput::Refused(_, why) => self.refusals.push(why),
+            CopiesOutput::StandsBy { .. } => {}
         }
     }
 

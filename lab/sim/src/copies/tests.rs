@@ -4,6 +4,7 @@ mod groups;
 mod known_issues;
 mod lost_writes;
 mod renewals;
+mod takeovers;
 
 use super::faults::{GroupFault, HostileZone, StoreLie};
 use super::story::{PATIENCE, run, run_with};
@@ -240,7 +241,7 @@ fn an_owner_that_reaches_most_stores_but_holders_in_one_zone_is_replaced() {
         world.start_traffic(FOR_GOOD);
         world.expect_one_takeover(owner, deadline.saturating_sub(world.now))
     };
-    holds_only_without(Bug::BeatsWithoutTwoZones, "a successor", script);
+    holds(script);
 }
 
 #[test]

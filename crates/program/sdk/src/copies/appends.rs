@@ -170,6 +170,18 @@ impl AppendQuorums {
         }
     }
 
+    /// Those whose word is lacking for an append that does not have two zones.
+    pub fn awaited_links(&self, links: &GroupLinks) -> Vec<StoreLinkId> {
+        let blocked = self.awaited.iter().filter(|it| !links.span_two_zones(it.confirmed));
+        let mut awaited = Vec::from_iter(blocked.flat_map(|append| {
+            let stores = links.linked_holders().without(append.confirmed);
+            stores.iter().filter_map(|store| links.link(store, append.purpose))
+        }));
+        awaited.sort_unstable();
+        awaited.dedup();
+        awaited
+    }
+
     /// Ends the appends, which no store will take any more.
     pub fn give_up(self, links: &mut GroupLinks) {
         let ended =

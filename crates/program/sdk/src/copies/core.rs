@@ -7,9 +7,10 @@ use super::links::{BlockTicket, CopiesOutput, GroupLinks, LinkUse, StoreLinkId};
 use super::presence::OwnerPresence;
 use super::search::HeadSearch;
 use super::space::SignedSpace;
-use super::vacancy::VacancyCount;
+use super::takeover_rule::TakeoverRule;
 use crate::disk::{DiskOp, DiskReply, Ends, FileName, Lane, News};
 use crate::instance::StoresWord;
+use crate::{Error, Stall};
 use tallyguard_copies::{FromStore, LinkRefusal, ToStore};
 use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::ids::{Hash, PublicKey};
@@ -37,7 +38,7 @@ struct BootAmongStores {
     /// The listing that is outstanding.
     search: Option<HeadSearch>,
     /// Only a standby has one.
-    vacancy: Option<VacancyCount>,
+    takeover: Option<TakeoverRule>,
     /// It is an owner that a recovery has left with no claim.
     is_renewing: bool,
 }
@@ -79,6 +80,7 @@ impl CopiesCore {
         let result = match (op, &mut self.role) {
             (_, LaunchRole::Ended) => return,
             (DiskOp::List { head, is_recovered }, LaunchRole::Booting(boot)) => {
+                boot.takeover.iter_mut().for_each(TakeoverRule::begin_search);
                 boot.search = Some(HeadSearch::start(head, is_recovered, &mut boot.files, links));
                 return self.drive();
             }
@@ -122,10 +124,18 @@ impl CopiesCore {
     pub fn note(&mut self, news: News) {
         let links = &mut self.links;
         match (news, &mut self.role) {
-            (News::Acked(digest), _) => links.acked = Some(digest),
+            (News::Acked(digest), role) => {
+                links.acked = Some(digest);
+                if let LaunchRole::Owning(presence) = role {
+                    presence.note_ack();
+                }
+            }
             (News::StandsBy { epoch }, LaunchRole::Booting(boot)) => {
                 boot.files = CheckedFiles::default();
-                boot.vacancy.get_or_insert_default().watch(epoch, links);
+                boot.takeover.get_or_insert_default().stand_by(epoch, links);
+            }
+            (News::Challenges(challenge), LaunchRole::Booting(boot)) => {
+                boot.takeover.get_or_insert_default().challenge(challenge, links);
             }
             (News::Recovered, LaunchRole::Owning(_)) => {
                 std::mem::take(&mut self.appends).give_up(links);
@@ -198,7 +208,7 @@ impl CopiesCore {
         match &self.role {
             LaunchRole::Booting(boot) if link.purpose == LinkUse::Main => {
                 boot.search.iter().for_each(|search| search.link_up(link, links));
-                boot.vacancy.iter().for_each(|vacancy| vacancy.link_up(link, links));
+                boot.takeover.iter().for_each(|rule| rule.link_up(link, links));
             }
             LaunchRole::Owning(presence) => {
                 links.send(link, ToStore::Claimed { epoch: presence.epoch });
@@ -227,9 +237,12 @@ impl CopiesCore {
             _ if link.purpose == LinkUse::Bulk => {}
             LaunchRole::Booting(boot) => {
                 boot.search.iter_mut().for_each(|search| search.link_down(link));
-                boot.vacancy.iter_mut().for_each(|it| it.hear(link.store, None, &mut self.links));
+                boot.takeover.iter_mut().for_each(|it| it.link_down(link.store, &mut self.links));
             }
-            LaunchRole::Owning(presence) => presence.stand_ins.link_down(link.store),
+            LaunchRole::Owning(presence) => {
+                presence.stand_ins.link_down(link.store);
+                presence.defend(&mut self.links);
+            }
             LaunchRole::Ended => {}
         }
     }
@@ -247,6 +260,13 @@ impl CopiesCore {
         }
         if let (LaunchRole::Owning(presence), LinkUse::Main) = (&mut self.role, link.purpose) {
             presence.stand_ins.hear(store, &message, self.space.used(), links);
+        }
+        match &mut self.role {
+            LaunchRole::Booting(boot) => {
+                boot.takeover.iter_mut().for_each(|it| it.note_answer(store))
+            }
+            LaunchRole::Owning(presence) => presence.silences.hear(link),
+            LaunchRole::Ended => {}
         }
         match (message, &mut self.role) {
             (FromStore::Refused(why), _) => {
@@ -272,7 +292,11 @@ impl CopiesCore {
             }
             (FromStore::Vacancy(word), LaunchRole::Booting(boot)) => {
                 links.note_service(store);
-                boot.vacancy.iter_mut().for_each(|it| it.hear(store, Some(word), links));
+                boot.takeover.iter_mut().for_each(|it| it.hear(store, word, links));
+            }
+            (FromStore::Keeps { is_holder: true }, LaunchRole::Booting(boot)) => {
+                links.member_mut(store).is_holder |= link.purpose == LinkUse::Main;
+                boot.takeover.iter_mut().for_each(|it| it.watch_the_holders(links));
             }
             (message, LaunchRole::Booting(boot)) => {
                 boot.search.iter_mut().for_each(|search| search.hear(store, &message));
@@ -285,9 +309,7 @@ impl CopiesCore {
                     self.appends.resend(store, LinkUse::Bulk, links);
                 }
             }
-            (FromStore::Missed, LaunchRole::Owning(_)) => {
-                links.outputs.push_back(CopiesOutput::Word(StoresWord::AskTheMesh));
-            }
+            (FromStore::Missed, LaunchRole::Owning(presence)) => presence.note_miss(store, links),
             (message, LaunchRole::Owning(_)) => {
                 if matches!(message, FromStore::Receipt { .. }) {
                     links.note_service(store);
@@ -307,20 +329,25 @@ impl CopiesCore {
                 if boot.search.as_mut().is_some_and(HeadSearch::tick) {
                     links.outputs.push_back(CopiesOutput::Word(StoresWord::Fetching));
                 }
-                if let Some(failure) = boot.search.as_ref().and_then(|it| it.failure(links)) {
+                let search = boot.search.as_ref();
+                let is_in_vain = boot.takeover.as_mut().is_some_and(|it| it.tick(search, links));
+                let contested = is_in_vain.then_some(Error::Unavailable(Stall::Contested));
+                if let Some(failure) = search.and_then(|it| it.failure(links)).or(contested) {
                     boot.search = None;
                     let lacking = Ok(DiskReply::Lacking(failure));
                     links.outputs.push_back(CopiesOutput::Done(Lane::Main, lacking));
                 }
             }
             LaunchRole::Owning(presence) => {
-                presence.beat(links);
+                presence.tick(links);
                 presence.stand_ins.tick(self.space.used(), links);
+                let deaf = presence.silences.tick(self.appends.awaited_links(links), links);
+                deaf.into_iter().for_each(|link| self.hang_up(link));
             }
             LaunchRole::Ended => return,
         }
-        links.tick();
-        self.appends.tick(links);
+        self.links.tick();
+        self.appends.tick(&mut self.links);
         self.blocks.tick();
         self.drive();
     }
@@ -328,6 +355,11 @@ impl CopiesCore {
     fn drive(&mut self) {
         if let LaunchRole::Owning(presence) = &self.role {
             self.links.set_fit(presence.is_fit(&self.links));
+        }
+        if let LaunchRole::Booting(boot) = &mut self.role
+            && let (Some(search), Some(rule)) = (&mut boot.search, &mut boot.takeover)
+        {
+            search.is_held = !rule.permits(search, &mut self.links);
         }
         if let LaunchRole::Booting(boot) = &mut self.role
             && let Some(search) = &mut boot.search

@@ -56,8 +56,8 @@ pub trait StoreNetwork: Send + Sync + 'static {
 }
 
 /// The disk of a volume whose manifest has copies. Give it to [`Volume::open`](crate::Volume::open) or
-/// [`Standby::start`](crate::Standby::start). Such a standby holds no data, and takes over by itself once most
-/// stores miss the owner.
+/// [`Standby::start`](crate::Standby::start). Such a standby holds no data, and takes over by itself once stores
+/// in two zones miss the owner.
 pub struct CopiesDisk(Arc<SharedCopies>);
 
 struct SharedCopies {
@@ -134,6 +134,10 @@ impl SharedCopies {
                 CopiesOutput::Block(ticket, result) => {
                     state.readers.remove(&ticket).map(|reader| reader.try_send(result));
                 }
+                CopiesOutput::StandsBy { epoch } => {
+                    self.network
+                        .report(format_args!("standby: ready to take over from epoch {epoch}"));
+                }
                 CopiesOutput::Refused(machine, why) => {
                     self.network
                         .report(format_args!("the store on machine {machine:.16} refuses: {why}"));
@@ -181,14 +185,8 @@ impl Disk for CopiesDisk {
         let mut state = self.0.lock();
         state.core.note(news);
         self.0.carry_out(&mut state);
-        match news {
-            News::StandsBy { epoch } => {
-                self.0
-                    .network
-                    .report(format_args!("standby: ready to take over from epoch {epoch}"));
-            }
-            News::Ended => self.0.network.stop(),
-            _ => {}
+        if news == News::Ended {
+            self.0.network.stop();
         }
     }
 

@@ -65,6 +65,11 @@ pub enum CopiesOutput {
     Block(BlockTicket, io::Result<Vec<u8>>),
     /// This machine's store has begun to refuse the launch, which an operator should see.
     Refused(PublicKey, LinkRefusal),
+    /// This standby hears stores in two zones, so it could take over. An operator should see that too.
+    StandsBy {
+        /// The owner's.
+        epoch: u64,
+    },
 }
 
 /// Some of a group's stores.

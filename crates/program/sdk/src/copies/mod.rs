@@ -18,15 +18,17 @@ mod core;
 mod disk;
 mod disputes;
 mod links;
+mod pings;
 mod presence;
 mod range;
 mod search;
 mod send_queue;
 mod space;
 mod stand_ins;
-mod vacancy;
+mod takeover_rule;
 
 pub use core::CopiesCore;
 pub use disk::{CopiesDisk, StoreInbox, StoreNetwork};
 pub use links::{BlockTicket, CopiesOutput, LinkUse, StoreLinkId};
+pub use takeover_rule::{Challenge, Incumbent};
 pub use tallyguard_copies::{BEAT_INTERVAL, FromStore, LinkRefusal, ToStore};

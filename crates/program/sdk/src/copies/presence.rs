@@ -1,19 +1,83 @@
 //! What an owner tells its group of itself: that it has claimed, and that it lives.
+//!
+//! Beats go only to the stores whose word a standby may count. An owner that a standby may take for dead keeps its
+//! place by writing, as [the rule for takeovers](super::takeover_rule) says.
 
-use super::links::GroupLinks;
+use super::links::{CopiesOutput, GroupLinks, StoreSet};
+use super::pings::LinkSilences;
 use super::stand_ins::StandIns;
+use crate::instance::StoresWord;
 use tallyguard_copies::ToStore;
 use tallyguard_protocol::planted::Bug;
+
+/// Between the writes of an owner that may be on trial. After a whole second it would also write the proof of each ack.
+const DEFENCE_TICKS: u8 = 3;
+/// An idle owner reads its head this often, and so learns of a revocation, a retirement or a move.
+const READING_TICKS: u8 = 80;
 
 pub(super) struct OwnerPresence {
     pub epoch: u64,
     pub mesh_is_silent: bool,
     pub stand_ins: StandIns,
+    pub silences: LinkSilences,
+    /// A standby watches each, or it would not have missed the owner.
+    watched: StoreSet,
+    /// Both count from the last ack too.
+    ticks_since_defence: u8,
+    ticks_since_reading: u8,
 }
 
 impl OwnerPresence {
     pub fn new(epoch: u64) -> Self {
-        Self { epoch, mesh_is_silent: false, stand_ins: StandIns::new() }
+        Self {
+            epoch,
+            mesh_is_silent: false,
+            stand_ins: StandIns::new(),
+            silences: LinkSilences::default(),
+            watched: StoreSet::default(),
+            ticks_since_defence: 0,
+            ticks_since_reading: 0,
+        }
+    }
+
+    pub fn note_ack(&mut self) {
+        (self.ticks_since_defence, self.ticks_since_reading) = (0, 0);
+    }
+
+    pub fn note_miss(&mut self, store: u8, links: &mut GroupLinks) {
+        let was_beaten = self.listeners(links).contains(store);
+        self.watched.set(store, !Bug::WatchedSpareGetsNoBeats.is_planted());
+        if was_beaten {
+            links.outputs.push_back(CopiesOutput::Word(StoresWord::AskTheMesh));
+        } else {
+            self.beat(links);
+        }
+    }
+
+    fn listeners(&self, links: &GroupLinks) -> StoreSet {
+        links.all().without(links.those(|it| !it.is_holder).without(self.watched))
+    }
+
+    /// Stores in two zones that it cannot reach may be a standby's grounds. Any spare among them may stand in.
+    pub fn defend(&mut self, links: &mut GroupLinks) {
+        if self.ticks_since_defence >= DEFENCE_TICKS
+            && links.span_two_zones(links.all().without(links.linked()))
+            && self.is_fit(links)
+            && !Bug::OwnerNeverDefends.is_planted()
+        {
+            self.ticks_since_defence = 0;
+            links.outputs.push_back(CopiesOutput::Word(StoresWord::KeepWriting));
+        }
+    }
+
+    pub fn tick(&mut self, links: &mut GroupLinks) {
+        self.beat(links);
+        self.ticks_since_defence = self.ticks_since_defence.saturating_add(1);
+        self.defend(links);
+        self.ticks_since_reading = (self.ticks_since_reading + 1) % READING_TICKS;
+        if self.ticks_since_reading == 0 {
+            links.outputs.push_back(CopiesOutput::Word(StoresWord::AskTheMesh));
+        }
     }
 
     /// An owner that cannot write sends no beat, or it would keep out a standby that can.
@@ -29,7 +93,8 @@ impl OwnerPresence {
     pub fn beat(&self, links: &mut GroupLinks) {
         if Self::reaches_stores(links) {
             let beat = ToStore::Beat { acked: links.acked };
-            links.tell(links.all(), if self.is_fit(links) { &beat } else { &ToStore::Waiting });
+            let word = if self.is_fit(links) { &beat } else { &ToStore::Waiting };
+            links.tell(self.listeners(links), word);
         }
     }
 }

@@ -41,6 +41,8 @@ pub(super) struct HeadSearch {
     is_fetching: bool,
     /// Those in which some store's receipt has stood.
     ticks_with_a_receipt: u32,
+    /// A standby that may not claim yet fetches nothing, and only gathers receipts.
+    pub is_held: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -70,6 +72,7 @@ impl HeadSearch {
             disputes: Disputes::default(),
             is_fetching: false,
             ticks_with_a_receipt: 0,
+            is_held: false,
         }
     }
 
@@ -125,8 +128,20 @@ impl HeadSearch {
         self.standings.values().any(|it| matches!(it, StoreStanding::Holds(_)))
     }
 
-    fn lacking(&self, why: Shortfall) -> StoreSet {
+    pub fn lacking(&self, why: Shortfall) -> StoreSet {
         self.those(|standing| standing == StoreStanding::Lacks(why))
+    }
+
+    /// The stores that have given receipts.
+    pub fn vouchers(&self) -> StoreSet {
+        self.those(|standing| !matches!(standing, StoreStanding::Lacks(_)))
+    }
+
+    /// Whether the stores have said all that a claim needs, so that only the files may be lacking.
+    pub fn may_end(&self, links: &GroupLinks) -> bool {
+        let is_vouched_for = links.span_two_zones(self.vouchers())
+            || Bug::BootNeedsOneReceipt.is_planted() && !self.vouchers().is_empty();
+        is_vouched_for && self.is_undisputed(links)
     }
 
     /// Checks what has come, and fetches what is next. Returns the answer to the listing, once there is one.
@@ -143,10 +158,7 @@ impl HeadSearch {
             }
             self.fetch(files, links);
         }
-        let vouchers = self.those(|standing| !matches!(standing, StoreStanding::Lacks(_)));
-        let is_vouched_for = links.span_two_zones(vouchers)
-            || Bug::BootNeedsOneReceipt.is_planted() && !vouchers.is_empty();
-        if let Some(needs) = files.whole().filter(|_| is_vouched_for && self.is_undisputed(links)) {
+        if let Some(needs) = files.whole().filter(|_| !self.is_held && self.may_end(links)) {
             let names = needs.files().map(|listed| listed.file).collect();
             if !self.is_recovered || Bug::OneZonesProofIsOnlyAVote.is_planted() {
                 return Some(DiskReply::Files(names));
@@ -157,7 +169,7 @@ impl HeadSearch {
         }
         self.disputes.pause();
         let have_all_spoken = links.linked().without(self.those(|_| true)).is_empty();
-        self.is_passed().filter(|_| have_all_spoken).map(DiskReply::Lacking)
+        self.is_passed(links).filter(|_| have_all_spoken).map(DiskReply::Lacking)
     }
 
     /// Whether enough stores have checked the head against their files, and found no later ack.
@@ -185,6 +197,9 @@ impl HeadSearch {
     }
 
     fn fetch(&mut self, files: &CheckedFiles, links: &mut GroupLinks) {
+        if self.is_held {
+            return;
+        }
         let must_wait = |standing| match standing {
             StoreStanding::Holds(Some(log))
                 if !files.has_the_log() && log.length > MOST_ON_ONE_STORES_WORD =>
@@ -216,12 +231,13 @@ impl HeadSearch {
     /// The owner has written since, so a later head may fare better. What is on its way is of use for that too.
     ///
     /// But a store that the owner skips is always behind, and gives this head's receipt once it has fetched a later one.
-    fn is_passed(&self) -> Option<Error> {
+    fn is_passed(&self, links: &GroupLinks) -> Option<Error> {
         let may_get_a_second =
             self.has_a_receipt() && self.ticks_with_a_receipt < TICKS_FOR_A_SECOND_RECEIPT;
         let is_passed = !self.lacking(Shortfall::Passed).is_empty()
             && self.fetches.is_empty()
-            && !may_get_a_second;
+            && !may_get_a_second
+            && !(self.is_held && self.may_end(links));
         is_passed.then_some(Error::Unavailable(Stall::Contested))
     }
 
@@ -252,7 +268,7 @@ impl HeadSearch {
                  mesh has lost writes, as after a recovery from old logs. Keep the stores' disks as they are"
             ))
         } else if !none_has_it {
-            return self.is_passed();
+            return self.is_passed(links);
         } else if !self.those(is_damaged).is_empty() {
             Refusal::Corrupt.because(format_args!(
                 "no store of the volume's group has a sound copy of write {head}, which the mesh has acked"

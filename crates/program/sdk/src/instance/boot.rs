@@ -104,6 +104,9 @@ impl DiskCheck {
 
     /// Starts a check if there is a new head.
     pub fn drive(&mut self, claimant: &mut Claimant) -> Option<DiskOp> {
+        if claimant.is_dormant() {
+            self.forget_state();
+        }
         match self.stage {
             CheckStage::Releasing => return None,
             CheckStage::Released => {}
@@ -195,6 +198,9 @@ impl DiskCheck {
         let is_over = !matches!(step, Ok(LoadStep::Read(_)));
         if let Some(loader) = loader.filter(|_| is_over && self.purpose != Purpose::Verify) {
             check_group(self.signed_group, loader.group)?;
+            if let Some((own, stored)) = self.signed_group.zip(loader.group) {
+                claimant.note_heads_group(own.id.hash == stored.hash);
+            }
             self.group = self.group.map(|own| own.recorded_after(loader.group));
         }
         let had_a_state = loader.is_some_and(|it| it.began_with_a_state());

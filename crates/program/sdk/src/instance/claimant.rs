@@ -22,7 +22,9 @@ use super::channel::{Heard, MeshChannel, too_low};
 use super::standby::StandbyRole;
 use super::takeover::{FenceGrounds, Takeover};
 use super::{Launch, Outputs, Purpose};
-use crate::{Code, Error, Stall, StandbyState};
+use crate::copies::Challenge;
+use crate::disk::News;
+use crate::{Code, Error, Stall, StandbyState, TICK};
 use tallyguard_layout::Witness;
 use tallyguard_protocol::record::{Command, Record};
 
@@ -30,8 +32,6 @@ use tallyguard_protocol::record::{Command, Record};
 const MAX_ATTEMPTS: u32 = 16;
 /// A check that finds no more new bytes than this takes a few milliseconds at most.
 const CAUGHT_UP_BYTES: usize = 64 << 10;
-/// How long a standby with copies leaves a fenced volume to whoever fenced it. That has loaded it already.
-const FENCERS_TICKS: u64 = 10;
 
 enum ClaimStage {
     /// Only an answer to request `since`, or a later one, will do. None until it is asked.
@@ -86,7 +86,8 @@ pub(crate) struct Claimant {
     /// The head that the stores were last found to lack.
     lacked: Option<Record>,
     /// The epoch at which it has become dormant, until the disk has been told.
-    pub(super) untold_dormancy: Option<u64>,
+    untold_dormancy: Option<u64>,
+    told_challenge: Option<Challenge>,
 }
 
 impl Claimant {
@@ -99,7 +100,7 @@ impl Claimant {
             head: Record::UNBORN,
             witness: Witness::default(),
             takeover: Takeover::new(has_copies.then_some(FenceGrounds::Receipts)),
-            standby: (purpose == Purpose::Standby).then(StandbyRole::default),
+            standby: (purpose == Purpose::Standby).then(|| StandbyRole::new(has_copies)),
             new_bytes: usize::MAX,
             is_gaining: false,
             attempts: 1,
@@ -117,7 +118,19 @@ impl Claimant {
             lacked: None,
             is_outdated: false,
             untold_dormancy: None,
+            told_challenge: None,
         }
+    }
+
+    /// What a standby with copies has yet to tell its disk.
+    pub(super) fn next_news(&mut self) -> Option<News> {
+        if let Some(epoch) = self.untold_dormancy.take() {
+            return Some(News::StandsBy { epoch });
+        }
+        let timeout = TICK * self.timeout_ticks.try_into().unwrap_or(u32::MAX);
+        let challenge = self.standby.as_ref()?.challenge(&self.head, timeout);
+        (std::mem::replace(&mut self.told_challenge, challenge) != challenge)
+            .then_some(News::Challenges(challenge))
     }
 
     /// Whether a head has been read that the storage has not been checked against.
@@ -181,13 +194,30 @@ impl Claimant {
     /// What a standby saw before its promotion does not count towards a fence.
     pub(super) fn promote(&mut self, epoch: u64) {
         if self.standby.as_mut().is_some_and(|it| it.promote(epoch)) {
-            let grounds =
-                if self.has_copies { FenceGrounds::Receipts } else { FenceGrounds::Promotion };
-            (self.takeover, self.attempts) = (Takeover::new(Some(grounds)), 1);
-            if self.is_resting() || self.is_dormant() {
-                self.ask(Command::Head);
-            }
+            self.begin_a_takeover();
         }
+    }
+
+    /// With None the owner is back, though a claim that has been sent may still land.
+    pub(super) fn note_vacancy(&mut self, epoch: Option<u64>) {
+        let Some(standby) = &mut self.standby else { return };
+        if std::mem::replace(&mut standby.vacancy, epoch) != epoch && epoch.is_some() {
+            self.begin_a_takeover();
+        }
+    }
+
+    fn begin_a_takeover(&mut self) {
+        let grounds =
+            if self.has_copies { FenceGrounds::Receipts } else { FenceGrounds::Promotion };
+        (self.takeover, self.attempts) = (Takeover::new(Some(grounds)), 1);
+        if self.is_resting() || self.is_dormant() {
+            self.ask(Command::Head);
+        }
+    }
+
+    /// Call it during a check that has met the group of the head, which this launch's may follow.
+    pub(super) fn note_heads_group(&mut self, is_its_own: bool) {
+        self.standby.iter_mut().for_each(|it| it.has_a_later_group = !is_its_own);
     }
 
     /// Only a standby goes on with the successor, and only while it has asked for no change.
@@ -195,7 +225,7 @@ impl Claimant {
         let has_acted =
             matches!(self.stage, ClaimStage::Asking { command, .. } if command.may_change_record());
         let standby = self.standby.as_mut().filter(|_| !has_acted).ok_or(Error::Recovered)?;
-        standby.awaits_a_renewal = self.has_copies.then_some(self.head.epoch);
+        standby.note_recovery();
         self.is_outdated = true;
         if !self.is_checking() {
             self.ask(Command::Head);
@@ -209,11 +239,6 @@ impl Claimant {
         }
     }
 
-    /// The owner is back. A claim or a fence that has been sent may still land.
-    pub(super) fn withdraw_promotion(&mut self) {
-        self.standby.iter_mut().for_each(StandbyRole::withdraw);
-    }
-
     pub(super) fn standby_state(&self) -> StandbyState {
         let follows = self.standby.as_ref().and_then(|it| it.follows);
         follows.map_or(StandbyState::Loading, |Record { epoch, owner, .. }| {
@@ -225,8 +250,10 @@ impl Claimant {
         self.standby.as_ref().is_none_or(|it| it.may_take(&self.head))
     }
 
-    fn seeks_the_volume(&self) -> bool {
-        self.purpose != Purpose::Verify && self.may_take()
+    fn may_fence(&self) -> bool {
+        self.purpose != Purpose::Verify
+            && self.may_take()
+            && self.standby.as_ref().is_none_or(|it| it.may_fence(&self.head))
     }
 
     /// Whether this check is likely to end in a claim, with nobody served until then.
@@ -247,7 +274,7 @@ impl Claimant {
 
     /// Whether a claim on this head is all but sure to lose, so that its check can only earn a fence.
     pub fn is_outrun(&self) -> bool {
-        self.takeover.is_outrun()
+        self.takeover.is_outrun() && (!self.has_copies || self.may_fence())
     }
 
     /// Ends a check. Returns whether to sync what was checked, and then call [`Self::claim`].
@@ -395,18 +422,16 @@ impl Claimant {
             self.witness.check(&head)?;
         }
         self.is_outdated = false;
-        let may_be_renewed = self.standby.as_ref().is_some_and(|it| it.yields_to_a_renewal(&head));
-        let is_fenced = self.has_copies && !may_be_renewed;
-        let patience = self.timeout_ticks.min(if is_fenced { FENCERS_TICKS } else { u64::MAX });
-        if self.standby.as_mut().is_some_and(|it| it.note_head(&head, patience)) {
+        if self.standby.as_mut().is_some_and(|it| it.note_head(&head, self.timeout_ticks)) {
             self.promote(head.epoch);
         }
-        if let Some(standby) = self.standby.as_mut().filter(|_| self.has_copies)
-            && standby.awaits_the_end_of(&head)
-        {
-            (self.head, standby.follows, self.refusal) = (head, Some(head), None);
-            (self.stage, self.untold_dormancy) = (ClaimStage::Dormant, Some(head.epoch));
-            return Ok(());
+        if let Some(standby) = self.standby.as_mut().filter(|_| self.has_copies) {
+            standby.follows = Some(head);
+            if standby.awaits_the_end_of(&head) {
+                (self.head, self.refusal) = (head, None);
+                (self.stage, self.untold_dormancy) = (ClaimStage::Dormant, Some(head.epoch));
+                return Ok(());
+            }
         }
         self.takeover.note_head(&head);
         let moved = (head.digest, head.epoch == 0) != (self.head.digest, self.head.epoch == 0);
@@ -435,20 +460,22 @@ impl Claimant {
             self.stage = ClaimStage::Resting { ticks: 1 };
             return Ok(());
         }
-        let seeks = self.seeks_the_volume();
+        let seeks = self.may_fence();
         if seeks && !self.is_outdated && !self.is_gaining && self.takeover.decide_to_fence() {
             // Having stopped the owner, this boot must not give up for what that has cost it.
             self.attempts = self.attempts.min(MAX_ATTEMPTS / 2);
             self.idle_ticks = 0;
-            self.standby.iter_mut().for_each(StandbyRole::note_own_fence);
+            self.standby.iter_mut().for_each(|it| it.note_own_fence(self.head.epoch));
             self.ask(Command::Fence { epoch: self.head.epoch });
             return Ok(());
         }
         self.attempts += u32::from(!(self.is_gaining || seeks && self.takeover.has_kept_up()));
-        if self.attempts > MAX_ATTEMPTS {
-            return Err(Error::Unavailable(Stall::Contested));
+        match self.standby.as_mut().filter(|_| self.has_copies) {
+            _ if self.attempts <= MAX_ATTEMPTS => self.ask(Command::Head),
+            // An owner may keep its place for as long as a partition lasts.
+            Some(standby) => self.stage = ClaimStage::Resting { ticks: standby.next_rest(false) },
+            None => return Err(Error::Unavailable(Stall::Contested)),
         }
-        self.ask(Command::Head);
         Ok(())
     }
 }

@@ -1,6 +1,7 @@
 //! What an instance has told its disk so far.
 
 use super::bare::BareInstance;
+use super::claimant::Claimant;
 use crate::disk::News;
 use std::mem::replace;
 
@@ -15,8 +16,8 @@ pub(super) struct ToldNews {
 
 impl ToldNews {
     pub fn next(&mut self, bare: &mut BareInstance, writes_wait: bool) -> Option<News> {
-        if let Some(epoch) = bare.claimant().and_then(|it| it.untold_dormancy.take()) {
-            return Some(News::StandsBy { epoch });
+        if let Some(news) = bare.claimant().and_then(Claimant::next_news) {
+            return Some(news);
         }
         let epoch = bare.ownership.epoch();
         if replace(&mut self.epoch, epoch) != epoch {

@@ -21,6 +21,8 @@ pub(super) struct ServingStore {
     pub store: Store,
     pub log: Log,
     pub healing: Option<Healing>,
+    /// It is to move its head, with an empty write unless another is under way.
+    pub must_show_life: bool,
     has_copies: bool,
     /// It has the main lane while it lasts.
     rivals: Option<RivalSearch>,
@@ -36,7 +38,14 @@ impl ServingStore {
             bare.ownership.put_off_the_proof();
         }
         let has_copies = boot.group.is_some();
-        Self { log, store: boot.loaded.store, healing: None, has_copies, rivals: None }
+        Self {
+            log,
+            store: boot.loaded.store,
+            healing: None,
+            must_show_life: false,
+            has_copies,
+            rivals: None,
+        }
     }
 
     /// Applies a transaction's writes. Returns whether there were any.
@@ -134,7 +143,11 @@ impl ServingStore {
             bare.ownership.taken = counter;
         }
         self.log.drive(&bare.ownership, &mut self.store, &mut bare.outputs);
-        if self.log.wants_a_record(&self.store, &bare.ownership) {
+        let shows_life = std::mem::take(&mut self.must_show_life)
+            && bare.ownership.course == Course::Serve
+            && bare.ownership.acked() >= bare.ownership.taken
+            && self.log.rule(&self.store).rewrite_fits();
+        if shows_life || self.log.wants_a_record(&self.store, &bare.ownership) {
             self.write(Changes::default(), bare);
             bare.demand_confirmation();
             self.log.drive(&bare.ownership, &mut self.store, &mut bare.outputs);

@@ -1,5 +1,9 @@
 //! When a standby may claim, and how often it looks until then.
+//!
+//! With copies it only says what it would claim. Its disk then holds back the listing, by the rule for takeovers.
 
+use crate::copies::{Challenge, Incumbent};
+use std::time::Duration;
 use tallyguard_protocol::ids::OwnerId;
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::Record;
@@ -28,12 +32,17 @@ pub enum StandbyState {
 
 #[derive(Default)]
 pub(super) struct StandbyRole {
-    /// The only epoch that it may fence or claim.
+    has_copies: bool,
+    /// The epoch that stores in two zones call vacant.
+    pub vacancy: Option<u64>,
+    /// The operator wants the owner of the head's group gone.
+    pub has_a_later_group: bool,
+    /// The epoch and the moves of the last head that had an owner, unless a recovery has come since.
+    owned: Option<(u64, u32)>,
+    /// The only epoch that it has been told to fence or claim.
     promotion: Option<u64>,
     /// The promotion came while it followed an owner. If another launch has fenced that, it goes first.
     yields_to_a_fence: bool,
-    /// A recovery came during this epoch. Stores miss its owner until that has claimed again, so their word is no promotion.
-    pub awaits_a_renewal: Option<u64>,
     /// The epoch of the last head, if that had no owner, and the ticks since it was first seen so.
     ownerless: Option<(u64, u64)>,
     rest: u32,
@@ -46,6 +55,10 @@ pub(super) struct StandbyRole {
 }
 
 impl StandbyRole {
+    pub fn new(has_copies: bool) -> Self {
+        Self { has_copies, ..Self::default() }
+    }
+
     /// Returns whether that is news.
     pub fn promote(&mut self, epoch: u64) -> bool {
         let is_news = self.promotion.replace(epoch) != Some(epoch);
@@ -54,27 +67,44 @@ impl StandbyRole {
         is_news
     }
 
-    pub fn withdraw(&mut self) {
-        self.promotion = None;
+    pub fn note_recovery(&mut self) {
+        self.owned = None;
     }
 
     /// Whether only another promotion could let it take the volume from this head's owner.
     pub fn awaits_the_end_of(&self, head: &Record) -> bool {
-        head.owner.is_some() && self.promotion < Some(head.epoch) && !self.may_take(head)
+        head.owner.is_some()
+            && self.promotion.max(self.vacancy) < Some(head.epoch)
+            && !self.may_take(head)
     }
 
-    pub fn note_own_fence(&mut self) {
-        self.yields_to_a_fence = false;
+    pub fn note_own_fence(&mut self, epoch: u64) {
+        (self.promotion, self.yields_to_a_fence) = (Some(epoch), false);
     }
 
     pub fn may_take(&self, head: &Record) -> bool {
-        self.promotion.is_some_and(|it| it == head.epoch || Bug::PromotionHasNoEpoch.is_planted())
-            && (head.owner.is_some() || !self.yields_to_a_fence)
-            && !self.yields_to_a_renewal(head)
+        let is_vacant = head.owner.is_none() || self.vacancy == Some(head.epoch);
+        self.is_promoted_for(head) || self.has_copies && is_vacant
     }
 
-    pub fn yields_to_a_renewal(&self, head: &Record) -> bool {
-        self.awaits_a_renewal == Some(head.epoch)
+    /// A head that moves shows an owner that lives, whatever the stores say.
+    pub fn may_fence(&self, head: &Record) -> bool {
+        self.is_promoted_for(head) || self.has_a_later_group || Bug::StandbyFences.is_planted()
+    }
+
+    pub fn challenge(&self, head: &Record, timeout: Duration) -> Option<Challenge> {
+        let incumbent = match head.owner {
+            Some(_) => Incumbent::Owner,
+            None if self.owned == Some((head.epoch, head.moves)) => Incumbent::Fencer,
+            None => Incumbent::Renewer { timeout },
+        };
+        let needs_grounds = self.has_copies && head.epoch > 0 && !self.is_promoted_for(head);
+        needs_grounds.then_some(Challenge { epoch: head.epoch, incumbent })
+    }
+
+    fn is_promoted_for(&self, head: &Record) -> bool {
+        self.promotion.is_some_and(|it| it == head.epoch || Bug::PromotionHasNoEpoch.is_planted())
+            && (head.owner.is_some() || !self.yields_to_a_fence)
     }
 
     pub fn note_catch_up(&mut self, new_bytes: usize) {
@@ -97,10 +127,9 @@ impl StandbyRole {
         self.has_heard = true;
         let since = self.ownerless.filter(|it| it.0 == head.epoch).unwrap_or((head.epoch, 0));
         self.ownerless = head.owner.is_none().then_some(since);
-        let is_abandoned =
-            self.ownerless.is_some_and(|(epoch, ticks)| epoch == 0 || ticks >= timeout_ticks);
-        self.awaits_a_renewal.take_if(|_| is_abandoned || head.owner.is_some());
-        is_abandoned
+        self.owned = head.owner.map(|_| (head.epoch, head.moves)).or(self.owned);
+        self.ownerless
+            .is_some_and(|(epoch, ticks)| epoch == 0 || ticks >= timeout_ticks && !self.has_copies)
     }
 
     /// The ticks until the next look.

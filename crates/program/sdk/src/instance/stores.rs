@@ -1,5 +1,5 @@
-//! What an instance with copies does at its stores' word. That can prompt a request to the mesh, or
-//! end a launch that has not claimed, but never change the volume.
+//! What an instance with copies does at its stores' word. That can prompt a request to the mesh or an empty
+//! write, or end a launch that has not claimed, but never change a key.
 
 use super::group::group_is_replaced;
 use super::healing::Healing;
@@ -8,7 +8,7 @@ use super::{Instance, Storage};
 /// What a [`CopiesCore`](crate::copies::CopiesCore) has to tell its instance, beside the ends of operations.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum StoresWord {
-    /// Most of the group misses the owner, so a standby may take over from it.
+    /// Stores in two zones miss the owner, so a standby should see whether it may take over.
     Vacant {
         /// That owner's.
         epoch: u64,
@@ -19,6 +19,8 @@ pub enum StoresWord {
     Fetching,
     /// Stores are still taking a long append, so its time does not count against a rewrite.
     Taking,
+    /// A standby may take this owner for dead unless its head moves.
+    KeepWriting,
     /// The volume may have a new owner or be destroyed, or the mesh may have begun to answer again.
     AskTheMesh,
     /// Stores in two zones say that the head names a later group than this launch's.
@@ -28,12 +30,16 @@ pub enum StoresWord {
 impl Instance {
     /// Takes a [`CopiesOutput::Word`](crate::copies::CopiesOutput::Word).
     pub fn hear_stores(&mut self, word: StoresWord) {
-        if let (StoresWord::Taking, Storage::Owning(owner)) = (word, &mut self.storage) {
-            return owner.healing.iter_mut().for_each(Healing::note_progress);
+        match (word, &mut self.storage) {
+            (StoresWord::Taking, Storage::Owning(owner)) => {
+                return owner.healing.iter_mut().for_each(Healing::note_progress);
+            }
+            (StoresWord::KeepWriting, Storage::Owning(owner)) => owner.must_show_life = true,
+            _ => {}
         }
         self.with_bare(|bare| match (word, bare.claimant()) {
-            (StoresWord::Vacant { epoch }, Some(claimant)) => claimant.promote(epoch),
-            (StoresWord::Occupied, Some(claimant)) => claimant.withdraw_promotion(),
+            (StoresWord::Vacant { epoch }, Some(claimant)) => claimant.note_vacancy(Some(epoch)),
+            (StoresWord::Occupied, Some(claimant)) => claimant.note_vacancy(None),
             (StoresWord::Fetching, Some(claimant)) => claimant.note_progress(),
             (StoresWord::AskTheMesh, Some(claimant)) => claimant.look_if_dormant(),
             (StoresWord::AskTheMesh, None) => {

@@ -6,7 +6,7 @@ use crate::keys::TESTBED;
 use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::record::Record;
 
-fn play_on_six(seed: u64, script: Script) -> Checked {
+pub(super) fn play_on_six(seed: u64, script: Script) -> Checked {
     let plan = |rng: &mut SeededRng| CopiesPlan { hosts: 6, ..well(rng) };
     run_with(seed, plan, |world| script(world).and_then(|()| world.check_history())).1
 }

@@ -70,7 +70,10 @@ impl KeylessDisk {
                 self.listed_for[&program]
             }
             News::Acked(digest) => digest,
-            News::StandsBy { .. } | News::WritesWait(_) | News::MeshIsSilent(_) => return,
+            News::StandsBy { .. }
+            | News::Challenges(_)
+            | News::WritesWait(_)
+            | News::MeshIsSilent(_) => return,
             News::Ended => return assert!(self.listed_for.remove(&program).is_some()),
             _ => return,
         };
