@@ -379,14 +379,14 @@ fn an_owner_goes_on_though_each_zone_in_turn_loses_a_file_that_no_head_lists_yet
 #[test]
 fn a_home_and_its_spare_are_one_zone() {
     holds_only_without(Bug::AnyTwoStoresWillDo, "fewer than two zones", |world| {
-        let [first, second, third] = world.homes();
+        let [first, ..] = world.homes();
         let owner = world.write_alone(first)?;
         world.stop_store(first, world.now + ms(40_000));
         world.write(owner)?;
         // A spare gives up its copy once all three homes have the head.
         world.run_for(ms(39_000))?;
-        [second, third]
-            .into_iter()
+        (0..world.hosts.len())
+            .filter(|it| it % 3 != first % 3)
             .for_each(|it| world.stores.stall_disk(it, world.now + ms(5000)));
         world.write(owner)
     });

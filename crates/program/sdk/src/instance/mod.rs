@@ -320,12 +320,13 @@ impl Instance {
         self.bare.ownership.epoch()
     }
 
-    /// Has an owner ask where its volume is now, and follow it there.
+    /// Has an owner or a waiting standby ask where its volume is now, and follow it there.
     pub fn look_for_move(&mut self) {
         self.with_bare(|bare| {
             if bare.check_serving().is_ok() {
                 bare.demand_confirmation();
             }
+            bare.claimant().into_iter().for_each(Claimant::look_if_dormant);
         });
     }
 

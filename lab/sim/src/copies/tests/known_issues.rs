@@ -18,19 +18,3 @@ fn known_issue_a_move_to_a_cell_that_was_once_recovered_makes_no_boot_need_two_w
         world.boot(second).map(drop)
     });
 }
-
-#[test]
-#[should_panic = "the standby asks nothing"]
-fn known_issue_a_waiting_standby_looks_for_its_volume_when_its_cell_is_drained() {
-    holds(|world| {
-        world.write_alone(0)?;
-        let standby = world.launch(1, Purpose::Standby);
-        world.run_for(ms(3000))?;
-        let instance = &mut world.cores(standby).instance;
-        instance.look_for_move();
-        match instance.next_output().is_some() || instance.wants_tick() {
-            true => Ok(()),
-            false => Err("the standby asks nothing".into()),
-        }
-    });
-}

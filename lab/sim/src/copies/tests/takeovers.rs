@@ -416,3 +416,18 @@ fn those_seeds_catch_bugs_of_the_rule() {
         is_caught(play_under_load, bug, DEPOSED);
     }
 }
+
+#[test]
+fn a_waiting_standby_looks_for_its_volume_when_its_cell_is_drained() {
+    holds(|world| {
+        world.write_alone(0)?;
+        let standby = world.launch(1, Purpose::Standby);
+        world.run_for(ms(3000))?;
+        let instance = &mut world.cores(standby).instance;
+        instance.look_for_move();
+        match instance.next_output().is_some() || instance.wants_tick() {
+            true => Ok(()),
+            false => Err("the standby asks nothing".into()),
+        }
+    });
+}
