@@ -37,8 +37,8 @@ pub(super) struct Inflow {
     writing: Vec<TakenPiece>,
     records: Vec<Scanned>,
     pub is_writing: bool,
-    /// The record that is being written covers bytes that the log had.
-    has_overwritten: bool,
+    /// Bytes that the log had have been written again, from this offset, and it has not been read since.
+    overwritten_from: Option<u64>,
     /// Of a checkpoint or a segment.
     draft: Option<Box<ArrivingDraft>>,
     pub written_at: Option<Duration>,
@@ -212,12 +212,15 @@ impl Replica {
             launches[link].may_append() && piece.offset == end && fits
         }) {
             inflow.writing.push(TakenPiece::of(link, &piece));
-            inflow.has_overwritten |= offset < length;
+            if offset < length {
+                inflow.overwritten_from =
+                    Some(offset.min(inflow.overwritten_from.unwrap_or(offset)));
+            }
             end += piece.bytes.len() as u64;
             pieces.push(past(offset.max(piece.offset), piece.clone()));
             let ends_a_record = piece.completes != Completes::Nothing;
             index.follow(&past(index.length, piece), &mut inflow.records);
-            if ends_a_record && inflow.has_overwritten {
+            if ends_a_record && inflow.overwritten_from.is_some() {
                 break;
             }
         }
@@ -317,13 +320,15 @@ impl Replica {
             inflow.records.drain(..).for_each(|record| index.add(record));
         }
         let mut pieces = std::mem::take(&mut inflow.writing);
-        // The index may describe bytes that are gone. A scan keeps only whole records, so it waits for this one's end.
-        if inflow.has_overwritten
-            && pieces.last().is_some_and(|it| it.completes != Completes::Nothing)
-        {
+        // The index may describe bytes that are gone. A scan keeps only whole records, so an unfinished one waits.
+        let index = self.files.get(file).and_then(|it| it.index.as_ref());
+        let has_ended = pieces.last().is_some_and(|it| it.completes != Completes::Nothing);
+        let is_due =
+            |from: &mut u64| has_ended || index.is_some_and(|it| it.has_a_record_past(*from));
+        if inflow.overwritten_from.take_if(is_due).is_some() {
             self.files.change(file).expect("it was just written").unread =
                 Some(ScanStart::Beginning);
-            (inflow.has_overwritten, self.may_have_chores) = (false, true);
+            self.may_have_chores = true;
         }
         pieces.drain(..).for_each(|piece| self.answer_piece(file, piece, around));
         self.inflow(file).writing = pieces;

@@ -104,6 +104,11 @@ impl LogIndex {
         Some(Needs { log: Some(log), inventory: record.inventory.clone() })
     }
 
+    /// Whether any record that it knows has bytes past this offset.
+    pub fn has_a_record_past(&self, offset: u64) -> bool {
+        self.records.back().is_some_and(|it| it.end > offset)
+    }
+
     /// Whether both have the same last record, and so the same bytes up to its end.
     pub fn ends_like(&self, other: &Self) -> bool {
         let last = self.records.back().zip(other.records.back());
