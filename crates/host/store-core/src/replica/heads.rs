@@ -96,14 +96,17 @@ impl HeadWatch {
 
     /// Wants a reading at doubling intervals, for as long as no owner beats. But a launch that has been fenced
     /// can beat for ever, so beats put off neither the longest interval nor a reading that is in doubt.
+    /// An idle spare is sent no beats, and needs only those two.
     pub fn poll(
         &mut self,
+        is_idle_spare: bool,
         manifest: &Arc<CopiedVolume>,
         around: &Surroundings,
         wake: &mut NextWake,
     ) {
         let longest = if self.is_doubted { FIRST_PAUSE } else { around.settings.periods.head };
-        let due_at = (self.heard_at + self.pause).min(self.read_at + longest);
+        let pause = if is_idle_spare { longest } else { self.pause };
+        let due_at = (self.heard_at + pause).min(self.read_at + longest);
         if self.open.is_none() && self.wanted.is_none() && wake.is_due(due_at) {
             self.want(manifest);
         }

@@ -262,7 +262,7 @@ impl Replica {
                 && claim.told.replace(is_holder) != Some(is_holder)
             {
                 around.send(link, FromStore::Keeps { is_holder });
-                if wants_beats && self.signs == OwnerSigns::Vacant {
+                if wants_beats && !matches!(self.signs, OwnerSigns::Heard(_)) {
                     around.send(link, FromStore::Missed);
                 }
                 manifest = Some(caller.manifest.clone());

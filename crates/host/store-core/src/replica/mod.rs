@@ -335,7 +335,7 @@ impl Replica {
             (self.is_label_old, self.is_labelling) = (false, true);
             self.submit(DiskTask::Label, VolumeOp::Label(self.manifests.label()), around);
         }
-        self.heads.poll(self.manifests.latest(), around, wake);
+        self.heads.poll(self.is_idle_spare(), self.manifests.latest(), around, wake);
         if self.heads.is_ready_to_ask() {
             self.heads.ask(self.files.witness(), around);
         }
@@ -359,11 +359,7 @@ impl Replica {
         };
         self.heads.take(record, around);
         self.find_proofs(&record, around);
-        match self.heads.known.map(|it| it.epoch) {
-            same if same == epoch => {}
-            Some(0) => self.signs = OwnerSigns::Vacant,
-            _ => self.signs = OwnerSigns::Heard(around.now),
-        }
+        self.follow_epoch(epoch, around.now);
         self.judge_claims(around);
     }
 

@@ -105,6 +105,18 @@ impl Watcher {
 }
 
 impl Replica {
+    /// A reading has ended, before which the store knew of that epoch.
+    pub(super) fn follow_epoch(&mut self, before: Option<u64>, now: Duration) {
+        self.signs = match self.heads.known.map(|it| it.epoch) {
+            same if same == before => return,
+            Some(0) => OwnerSigns::Vacant,
+            _ => OwnerSigns::Heard(now),
+        };
+        if before.is_none() && self.files.len() > 0 {
+            self.signs.excuse(now);
+        }
+    }
+
     pub(super) fn tell_standbys(&mut self, around: &mut Surroundings, wake: &mut NextWake) {
         // They watch a spare only once they know that it matters.
         if self.is_holder() {

@@ -151,3 +151,24 @@ fn a_store_names_no_owner_whose_beats_have_long_stopped() {
     world.wait(20 * SECOND);
     assert_eq!(named(&mut world), None, "a dead program is said to run");
 }
+
+#[test]
+fn a_spare_with_no_copy_reads_the_head_for_no_boot_claim_or_silence() {
+    let readings = [3, 6].map(|stores| {
+        let mut world = World::new(stores, 0);
+        let _first = world.filled();
+        world.wait(SECOND);
+        let before = world.readings;
+        let mut owner = world.boot();
+        for _ in 0..40 {
+            for home in world.homes.clone() {
+                world.send(home, owner.links[home].unwrap(), ToStore::Beat { acked: None });
+            }
+            world.wait(BEAT_INTERVAL);
+        }
+        let readings = world.readings - before;
+        world.write(&mut owner, 1);
+        readings
+    });
+    assert_eq!(readings, [6, 6]);
+}

@@ -112,6 +112,21 @@ fn the_return_of_two_homes_stores_starts_no_takeover() {
     });
 }
 
+/// Its attempt to dial began while they were down, and those standbys know of no fault.
+#[test]
+fn nor_does_that_of_two_whole_hosts_which_the_owner_is_slow_to_dial() {
+    holds_only_without(Bug::StoreBlamesTheOwnerForItsOwnFault, DEPOSED, |world| {
+        let (owner, host) = world.serve_idly()?;
+        for home in world.other_homes(host) {
+            world.cut_power(home, world.now + ms(5000));
+            world.cut(host, home, world.now + ms(7000));
+        }
+        world.run_for(ms(5001))?;
+        world.other_homes(host).into_iter().for_each(|it| _ = world.launch(it, Purpose::Standby));
+        world.expect_to_keep(owner)
+    });
+}
+
 #[test]
 fn full_disks_in_two_zones_start_no_takeover() {
     holds(|world| {
