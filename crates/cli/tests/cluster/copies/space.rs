@@ -31,8 +31,7 @@ fn a_volume_with_the_least_space_serves_on_when_full_and_can_be_emptied() {
 }
 
 #[test]
-#[should_panic = "it has claimed a volume that it cannot write"]
-fn known_issue_a_launch_with_an_earlier_space_can_delete_or_is_refused() {
+fn a_launch_with_an_earlier_space_is_refused_and_leaves_the_owner_alone() {
     let mesh = with_hosts(3);
     sign(&mesh, &format!("--volume ledger --copies 3 --space {}", LEAST_SPACE.0)).ok();
     std::fs::rename(mesh.scratch("manifests"), mesh.scratch("earlier")).unwrap();
@@ -49,11 +48,7 @@ fn known_issue_a_launch_with_an_earlier_space_can_delete_or_is_refused() {
     };
     let (mut owner, value) = (launch("manifests").booted(), "x".repeat(1_000_000));
     (0..125).for_each(|key| _ = owner.put(&key.to_string(), &value));
-    owner.finish();
 
-    let mut successor = launch("earlier");
-    if successor.boot["ok"] == true {
-        let answer = successor.call(json!({"op": "delete", "key": "0"}));
-        assert_eq!(answer["ok"], true, "it has claimed a volume that it cannot write: {answer}");
-    }
+    launch("earlier").refused("bad_request", 1);
+    assert_eq!(owner.call(json!({"op": "delete", "key": "0"}))["ok"], true);
 }

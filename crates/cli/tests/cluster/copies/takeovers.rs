@@ -124,10 +124,8 @@ fn large_files_pass_a_frozen_store_by_and_reach_it_later() {
     assert!((0..6).all(|key| successor.get(&key.to_string()) == Some(value(4))));
 }
 
-/// A launch keeps in the same way whatever a store's name led to when it started.
 #[test]
-#[should_panic = "it has not followed the store"]
-fn known_issue_a_running_program_follows_a_store_to_its_new_address() {
+fn a_running_program_follows_a_store_to_its_new_address() {
     let mesh = with_hosts(3);
     sign(&mesh, "--volume ledger --copies 3 --space 1GiB").ok();
     let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
@@ -143,6 +141,8 @@ fn known_issue_a_running_program_follows_a_store_to_its_new_address() {
 
     edit_config(&mesh, |text| text.replace(&old, &new));
     mesh.local.hosts()[2].kill();
-    let mut answers = (0..2).map(|_| owner.call(json!({"op": "put", "key": "key", "value": "1"})));
-    assert!(answers.any(|it| it["ok"] == true), "it has not followed the store");
+    let put = json!({"op": "put", "key": "key", "value": "1"});
+    eventually("it has followed the store", || {
+        (owner.call(put.clone())["ok"] == true).then_some(())
+    });
 }

@@ -366,6 +366,9 @@ impl CopiesCore {
             && let Some(reply) = search.drive(&mut boot.files, &mut self.links)
         {
             boot.search = None;
+            let needs = boot.files.whole().filter(|_| !boot.is_renewing);
+            let outgrown = needs.and_then(|it| self.space.check(it).err());
+            let reply = outgrown.map_or(reply, DiskReply::Lacking);
             self.links.outputs.push_back(CopiesOutput::Done(Lane::Main, Ok(reply)));
         }
         if self.appends.settle(&mut self.links) {

@@ -15,6 +15,8 @@ use tallyguard_protocol::planted::Bug;
 const LONGEST_PAUSE: u8 = 2;
 /// The same for a store that has refused the launch, since each attempt costs both a handshake.
 const LONGEST_PAUSE_IF_REFUSED: u8 = 8;
+/// The ticks that an attempt has. Whatever now has a store's old address may take the connection, and never answer.
+const DIAL_PATIENCE: u8 = 40;
 
 /// What a link carries.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -124,6 +126,7 @@ struct LinkSlot {
     stage: LinkStage,
     /// The ticks to wait if this attempt comes to nothing.
     pause: u8,
+    ticks_dialling: u8,
     appends: SendQueue,
     /// The ids and lengths of the reads that await answers, wanted or not.
     reads: Vec<(u64, u32)>,
@@ -332,10 +335,21 @@ impl GroupLinks {
                         let ticks_left = ticks_left - 1;
                         self.slot_mut(store, purpose).stage = LinkStage::Down { ticks_left };
                     }
+                    Some(LinkStage::Dialling) => self.age_attempt(store, purpose),
                     Some(LinkStage::Up) if !is_refused => self.slot_mut(store, purpose).pause = 0,
                     _ => {}
                 }
             }
+        }
+    }
+
+    fn age_attempt(&mut self, store: u8, purpose: LinkUse) {
+        let slot = self.slot_mut(store, purpose);
+        slot.ticks_dialling += 1;
+        if slot.ticks_dialling == DIAL_PATIENCE {
+            let link = StoreLinkId { store, purpose, serial: slot.serial };
+            self.outputs.push_back(CopiesOutput::HangUp(link));
+            self.note_down(link);
         }
     }
 

@@ -1,6 +1,7 @@
 //! How much of its signed quota a volume uses. Every store enforces the quota too, but all would fill
 //! together, and then not even a deletion could be written.
 
+use crate::Error;
 use crate::disk::{DiskReply, DiskResult, FileKind, FileName, KEPT_FOR_DELETIONS};
 use crate::limits::KEPT_FOR_LOGS;
 use std::io;
@@ -24,6 +25,18 @@ impl SignedSpace {
 
     pub fn room(&self) -> u64 {
         self.quota.saturating_sub(self.used)
+    }
+
+    /// A launch that could not even delete must not claim, since one with a later manifest may be waiting.
+    pub fn check(&self, needs: &Needs) -> Result<(), Error> {
+        let (used, quota) = (needs.files().map(|it| it.length).sum::<u64>(), self.quota);
+        if used > quota {
+            return Err(Error::BadLaunch(format!(
+                "the volume's files take {used} bytes, but this manifest's space is {quota}; launch it \
+                 with the volume's latest manifest, or sign a larger --space"
+            )));
+        }
+        Ok(())
     }
 
     pub fn inherit(&mut self, needs: &Needs) {

@@ -127,6 +127,10 @@ impl DiskCheck {
 
     pub fn disk_done(&mut self, reply: DiskReply, claimant: &mut Claimant) -> CheckProgress {
         if let DiskReply::Lacking(why) = reply {
+            // No later head would mend that.
+            if matches!(why, Error::BadLaunch(_)) {
+                return Err(why);
+            }
             return claimant.note_lack(why).and(Ok(None));
         }
         claimant.note_progress();
