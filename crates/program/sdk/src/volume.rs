@@ -343,6 +343,7 @@ impl Volume {
 
     /// Waits for the calls and the checkpoint in flight, reads the files through, and then wipes the keys
     /// and the state. If the files are damaged it first heals them from memory, however long that takes.
+    /// Its timeout starts again whenever the disk gets further.
     ///
     /// With sound files nothing acked depends on it: dropping every handle and future is as safe as a crash.
     ///
