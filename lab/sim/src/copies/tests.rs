@@ -4,6 +4,7 @@ mod groups;
 mod known_issues;
 mod lost_writes;
 mod renewals;
+mod spares;
 mod takeovers;
 
 use super::faults::{GroupFault, HostileZone, StoreLie};

@@ -41,6 +41,8 @@ pub struct CopiesPlan {
     pub chaos: Duration,
     pub between_faults: Duration,
     pub faults: Vec<GroupFault>,
+    /// Otherwise the stores' periods are seconds, so that a short run sees them pass.
+    pub has_real_periods: bool,
 }
 
 impl CopiesPlan {
@@ -64,6 +66,7 @@ impl CopiesPlan {
             chaos: ms(rng.one_of(&[1500, 3000, 6000, 12_000])),
             between_faults: ms(rng.one_of(&[40, 150, 400, 1000])),
             faults: rng.some_of(&GroupFault::ALL),
+            has_real_periods: false,
         }
     }
 }
@@ -142,6 +145,7 @@ impl CopiesWorld {
             head: ms(8000),
             stand_in: ms(rng.one_of(&[1000, 30_000])),
         };
+        let periods = if plan.has_real_periods { StorePeriods::default() } else { periods };
         let mut hosts = Vec::new();
         for &machine in &MACHINES[..plan.hosts] {
             let authority = TESTBED.authority.clone();

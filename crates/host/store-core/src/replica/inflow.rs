@@ -16,7 +16,7 @@ use tallyguard_copies::{
     Completes, FilePiece, FromStore, LinkRefusal, MAX_PIECE, MAX_UNTAKEN, SMALL_PIECE,
 };
 use tallyguard_layout::{FileKind, FileName, Listed, Scanned};
-use tallyguard_protocol::ids::Hash;
+use tallyguard_protocol::ids::{Digest, Hash};
 use tallyguard_protocol::planted::{Bug, Size};
 
 /// A piece counts as this much longer against its link's limit, which so bounds empty ones too.
@@ -84,6 +84,18 @@ impl Inflow {
 
     pub fn is_empty(&self) -> bool {
         self.queue.is_empty()
+    }
+
+    /// The last record that the outstanding write ends, or the last that is queued, and the link that sent it.
+    pub fn last_record(&self, is_queued: bool) -> Option<(LinkNumber, Digest)> {
+        let record = |link, completes| match completes {
+            Completes::State(digest) => Some((link, digest)),
+            _ => None,
+        };
+        match is_queued {
+            false => self.writing.iter().rev().find_map(|it| record(it.link, it.completes)),
+            true => self.queue.iter().rev().find_map(|it| record(it.0, it.1.completes)),
+        }
     }
 
     /// Whether the queued pieces should wait for those behind them.

@@ -11,6 +11,7 @@ use crate::wake::NextWake;
 use std::time::Duration;
 use tallyguard_copies::{BEAT_INTERVAL, FromStore, LinkRefusal, Shortfall};
 use tallyguard_layout::{FileKind, FileName};
+use tallyguard_protocol::ids::Digest;
 
 #[derive(Debug, Default)]
 pub(super) struct Lateness {
@@ -24,14 +25,21 @@ pub(super) struct Lateness {
 #[derive(Debug)]
 struct OpenSync {
     log: FileName,
-    late_at: Duration,
     is_overdue: bool,
+    late_at: Option<Duration>,
+    /// What will then have waited too long: first the sync's own record, and after that the last one behind it.
+    record: Option<(LinkNumber, Digest)>,
 }
 
 impl Lateness {
     pub fn job_begins(&mut self, task: DiskTask, now: Duration) {
         if let DiskTask::Append(log @ FileName { kind: FileKind::Log, .. }) = task {
-            self.syncs.push(OpenSync { log, late_at: now + LATE_SYNC, is_overdue: false });
+            self.syncs.push(OpenSync {
+                log,
+                is_overdue: false,
+                late_at: Some(now + LATE_SYNC),
+                record: None,
+            });
         }
     }
 
@@ -68,6 +76,10 @@ impl Replica {
         is_news
     }
 
+    fn owners_links(&self) -> Vec<LinkNumber> {
+        self.launches.iter().filter(|it| it.1.is_owner()).map(|it| *it.0).collect()
+    }
+
     /// A spare whose own disk is slow would only add to an overload. It says so, and obeys if the owner insists.
     pub(super) fn answer_call(
         &mut self,
@@ -85,6 +97,8 @@ impl Replica {
             for link in std::mem::take(&mut self.lateness.warned) {
                 self.say_pace(link, false, around);
             }
+        } else if self.is_holder() {
+            self.owners_links().into_iter().for_each(|link| _ = self.warn(link, around));
         } else if !self.lateness.warned.is_empty() && wake.is_due(self.lateness.review_at) {
             self.lateness.review_at = around.now + BEAT_INTERVAL;
             wake.is_due(self.lateness.review_at);
@@ -94,11 +108,24 @@ impl Replica {
     /// An owner has no finer clock than its beats, so this tells it that a record has waited too long.
     fn tell_of_overdue_syncs(&mut self, around: &mut Surroundings, wake: &mut NextWake) {
         for sync in &mut self.lateness.syncs {
-            if sync.is_overdue || !wake.is_due(sync.late_at) {
-                continue;
+            let last_record = |is_queued| self.inflows.get(&sync.log)?.last_record(is_queued);
+            if sync.late_at.take_if(|at| wake.is_due(*at)).is_some() {
+                if !std::mem::replace(&mut sync.is_overdue, true) {
+                    around.fitness.pace.note_overdue();
+                    sync.record = last_record(false);
+                }
+                if let Some((link, digest)) =
+                    sync.record.filter(|it| self.launches.contains_key(&it.0))
+                {
+                    around.send(link, FromStore::Lacks { digest, why: Shortfall::Unusable });
+                }
             }
-            sync.is_overdue = true;
-            around.fitness.pace.note_overdue();
+            if sync.late_at.is_none()
+                && let Some(record) = last_record(true).filter(|it| sync.record != Some(*it))
+            {
+                (sync.record, sync.late_at) = (Some(record), Some(around.now + LATE_SYNC));
+                wake.is_due(around.now + LATE_SYNC);
+            }
         }
     }
 }

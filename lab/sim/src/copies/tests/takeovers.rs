@@ -57,7 +57,7 @@ impl CopiesWorld {
         Ok(())
     }
 
-    fn lose_the_zone_of(&mut self, host: usize) {
+    pub(super) fn lose_the_zone_of(&mut self, host: usize) {
         (host % 3..self.hosts.len()).step_by(3).for_each(|lost| self.cut_power(lost, FOR_GOOD));
     }
 
