@@ -5,7 +5,7 @@
 
 use super::links::{CopiesOutput, GroupLinks, StoreSet};
 use super::pings::LinkSilences;
-use super::stand_ins::StandIns;
+use super::stand_ins::SpareCalls;
 use crate::instance::StoresWord;
 use tallyguard_copies::ToStore;
 use tallyguard_protocol::planted::Bug;
@@ -18,7 +18,7 @@ const READING_TICKS: u8 = 80;
 pub(super) struct OwnerPresence {
     pub epoch: u64,
     pub mesh_is_silent: bool,
-    pub stand_ins: StandIns,
+    pub stand_ins: SpareCalls,
     pub silences: LinkSilences,
     /// A standby watches each, or it would not have missed the owner.
     watched: StoreSet,
@@ -32,7 +32,7 @@ impl OwnerPresence {
         Self {
             epoch,
             mesh_is_silent: false,
-            stand_ins: StandIns::new(),
+            stand_ins: SpareCalls::new(),
             silences: LinkSilences::default(),
             watched: StoreSet::default(),
             ticks_since_defence: 0,

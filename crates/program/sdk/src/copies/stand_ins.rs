@@ -29,7 +29,7 @@ const IDLE_TICKS: u8 = 120;
 /// A spare tries to leave a minute after its last call.
 const RENEWAL_TICKS: u8 = 40;
 
-pub(super) struct StandIns {
+pub(super) struct SpareCalls {
     stores: [StorePace; 6],
     /// The counters of the last record that was sent, that two zones have, and that was sent before the last tick.
     sent: u64,
@@ -54,7 +54,7 @@ struct StorePace {
     silent_ticks: u8,
 }
 
-impl StandIns {
+impl SpareCalls {
     pub fn new() -> Self {
         Self { stores: Default::default(), sent: 0, settled: 0, due: 0, idle_ticks: IDLE_TICKS }
     }
