@@ -98,19 +98,26 @@ pub enum FromStore {
     Receipts(Vec<ReceiptReport>),
 }
 
-/// For each zone of a group, whether a group that is planned to follow it has another machine there.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct ChangedZones(pub [bool; COPIES]);
+/// What a store's host knows of the groups that are planned to follow a boot's.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct ChangedZones {
+    /// For each zone, whether one of those has another machine there.
+    pub zones: [bool; COPIES],
+    /// The host's export is from before a recovery, so there may be more.
+    pub is_export_old: bool,
+}
 
 impl ChangedZones {
-    /// One byte for each zone.
+    /// One byte for each zone, and one for the export.
     pub fn encode(self) -> Bytes {
-        Bytes::from_iter(self.0.map(u8::from))
+        Bytes::from_iter(self.zones.into_iter().chain([self.is_export_old]).map(u8::from))
     }
 
     /// None if the length is wrong.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        Some(Self(<[u8; COPIES]>::try_from(bytes).ok()?.map(|it| it != 0)))
+        let [zones @ .., is_export_old] =
+            <[u8; COPIES + 1]>::try_from(bytes).ok()?.map(|it| it != 0);
+        Some(Self { zones, is_export_old })
     }
 }
 

@@ -76,17 +76,27 @@ pub struct RecoveredHeadWord {
     pub is_content: bool,
     /// What it knows of later groups, as [`StoreGroup::zones_changed_by`] gives it.
     pub changed_zones: [bool; COPIES],
+    /// Its host's export is from before the recovery, so it may not know of a drain that the recovery has lost.
+    pub is_export_old: bool,
 }
 
 /// The pairs of zones on whose word a recovered head may boot, given the word of every member. A member rules
 /// out only pairs that have its own zone, so a hostile one gains no more than by silence.
+///
+/// A pair with only old exports cannot tell whether one of its zones has been drained. It then needs the third, since
+/// the two zones that were not drained include one of any two that took a write.
 pub fn vouching_pairs(words: &[RecoveredHeadWord]) -> impl Iterator<Item = [ZoneIndex; 2]> {
     let [a, b, c] = ZoneIndex::ALL;
     [[a, b], [a, c], [b, c]].into_iter().filter(|pair| {
-        words.iter().filter(|word| pair.contains(&word.zone)).all(|word| {
-            let has_changed = pair.iter().any(|zone| word.changed_zones[zone.get()]);
-            word.is_content && (!has_changed || Bug::DrainedZoneCountsAsWhole.is_planted())
-        })
+        let members = || words.iter().filter(|word| pair.contains(&word.zone));
+        let would_know = members().any(|word| !word.is_export_old)
+            || words.iter().all(|word| word.is_content)
+            || Bug::DrainedZoneCountsAsWhole.is_planted();
+        would_know
+            && members().all(|word| {
+                let has_changed = pair.iter().any(|zone| word.changed_zones[zone.get()]);
+                word.is_content && (!has_changed || Bug::DrainedZoneCountsAsWhole.is_planted())
+            })
     })
 }
 

@@ -2,7 +2,10 @@
 
 use proptest::prelude::*;
 use tallyguard_protocol::copied_volume::CopiedVolume;
-use tallyguard_protocol::group::{BadGroup, GroupId, SignedGroup, StoreFloors, StoreGroup};
+use tallyguard_protocol::group::{
+    BadGroup, GroupId, RecoveredHeadWord, SignedGroup, StoreFloors, StoreGroup, ZoneIndex,
+    vouching_pairs,
+};
 use tallyguard_protocol::ids::{PublicKey, VolumeId};
 use tallyguard_protocol::limits::Limits;
 use tallyguard_protocol::manifest::{Manifest, Role};
@@ -274,5 +277,26 @@ proptest! {
         messages.iter().for_each(|message| near.send(message));
         near.take_output().chunks(cut).for_each(|piece| far.receive(piece).unwrap());
         prop_assert_eq!(Vec::from_iter(std::iter::from_fn(|| far.next_message())), messages);
+    }
+}
+
+/// A later group has a seventh store in zone `drained`. Any members answer, and any of their hosts have missed the drain.
+#[test]
+fn old_exports_hide_no_later_groups_loss_and_stop_no_boot_that_hears_every_store() {
+    let sets = || (0..64_u32).map(|bits| move |store: usize| bits >> store & 1 == 1);
+    for (drained, is_content) in (0..3).flat_map(|zone| sets().map(move |it| (zone, it))) {
+        let zone_of = |store| if store == 6 { drained } else { store % 3 };
+        let may_have_proof = |zone| (0..7).any(|it| zone_of(it) == zone && !is_content(it));
+        for is_old in sets() {
+            let word = |store: usize| RecoveredHeadWord {
+                zone: ZoneIndex::ALL[store % 3],
+                is_content: is_content(store),
+                changed_zones: std::array::from_fn(|zone| zone == drained && !is_old(store)),
+                is_export_old: is_old(store),
+            };
+            let boots = vouching_pairs(&Vec::from_iter((0..6).map(word))).next().is_some();
+            assert!(!(boots && (0..3).filter(|it| may_have_proof(*it)).count() >= 2));
+            assert!(boots || !(0..6).all(is_content));
+        }
     }
 }

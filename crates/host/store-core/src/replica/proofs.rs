@@ -85,11 +85,25 @@ impl Replica {
         own: &CopiedVolume,
         around: &mut Surroundings,
     ) {
+        let changed = self.changed_zones(own, around);
+        if changed != ChangedZones::default() {
+            around.send(link, FromStore::Superseded(changed.encode()));
+        }
+    }
+
+    /// A boot or a renewal may be waiting for the host's new export.
+    pub fn show_later_groups_again(&self, around: &mut Surroundings) {
+        for (&link, launch) in self.launches.iter().filter(|it| !it.1.is_owner()) {
+            let changed = self.changed_zones(&launch.manifest, around);
+            around.send(link, FromStore::Superseded(changed.encode()));
+        }
+    }
+
+    fn changed_zones(&self, own: &CopiedVolume, around: &Surroundings) -> ChangedZones {
         let (group, latest) = (own.group(), self.manifests.latest().group());
         let signed = (latest.number > group.number).then(|| group.zones_changed_by([latest]));
         let planned = around.changed_zones.get(&own.group_id().hash).copied();
-        if let Some(zones) = planned.or(signed) {
-            around.send(link, FromStore::Superseded(ChangedZones(zones).encode()));
-        }
+        let zones = planned.or(signed).unwrap_or_default();
+        ChangedZones { zones, is_export_old: around.is_export_old }
     }
 }

@@ -12,6 +12,8 @@ impl StoreCore {
     /// Tells it whether its briefing is from before a recovery. Call it before any reading of the recovered cell,
     /// and after the briefing that ends this.
     pub fn set_export_is_old(&mut self, is_old: bool) {
-        self.around.is_export_old = is_old;
+        if std::mem::replace(&mut self.around.is_export_old, is_old) != is_old {
+            self.volumes.values().for_each(|it| it.show_later_groups_again(&mut self.around));
+        }
     }
 }

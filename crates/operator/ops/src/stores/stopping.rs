@@ -63,6 +63,7 @@ fn would_be_vouched_for(count: &CopyCount, plan: &StorePlan, stopped: &[PublicKe
         is_content: (store.lacks.is_none() || store.has_looked_in_vain())
             && !stopped.contains(&store.machine),
         changed_zones,
+        is_export_old: false,
     };
     vouching_pairs(&Vec::from_iter(count.stores.iter().map(word))).any(|pair| {
         zones_of(count.stores.iter().filter(|it| pair.contains(&it.zone))) >= ZONES_NEEDED

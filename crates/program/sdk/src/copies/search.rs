@@ -82,6 +82,7 @@ impl HeadSearch {
 
     pub fn link_down(&mut self, link: StoreLinkId) {
         self.standings.remove(&link.store);
+        self.changed_zones.entry(link.store).and_modify(|it| it.is_export_old = false);
         self.fetches.retain(|fetch| fetch.1.link != link);
         self.disputes.link_down(link);
     }
@@ -182,10 +183,12 @@ impl HeadSearch {
             StoreStanding::Lacks(why) => matches!(why, Nothing | Behind | Damaged | Spare),
             StoreStanding::Holds(_) | StoreStanding::Spoiled => true,
         });
+        let changed = |store| self.changed_zones.get(&store).copied().unwrap_or_default();
         let word = |zone, store| RecoveredHeadWord {
             zone,
             is_content: content.contains(store),
-            changed_zones: self.changed_zones.get(&store).map(|it| it.0).unwrap_or_default(),
+            changed_zones: changed(store).zones,
+            is_export_old: changed(store).is_export_old,
         };
         let words = ZoneIndex::ALL.into_iter().flat_map(|zone| {
             links

@@ -173,6 +173,9 @@ fn boot_after_a_lost_drain(world: &mut CopiesWorld, is_briefed: bool) -> Checked
     if is_briefed {
         world.stores.brief(2, &briefing);
     }
+    for host in (0..world.hosts.len()).filter(|it| *it != 2 || !is_briefed) {
+        world.stores.set_export_is_old(host, true);
+    }
     world.volume = first;
     world.expect_refusal(2, Code::Unavailable)
 }
@@ -185,9 +188,31 @@ fn a_drained_zone_does_not_vouch_for_a_recovered_head() {
 }
 
 #[test]
-#[should_panic = "a boot ended None"]
-fn known_issue_nor_does_one_whose_stores_have_not_heard_of_the_drain() {
-    holds_on_six(&[], "", |world| boot_after_a_lost_drain(world, false));
+fn nor_does_one_whose_stores_have_not_heard_of_the_drain() {
+    holds_on_six(&[Bug::DrainedZoneCountsAsWhole], "ended None", |it| {
+        boot_after_a_lost_drain(it, false)
+    });
+}
+
+#[test]
+fn an_owner_carries_on_with_old_exports_in_three_zones_or_once_one_of_two_has_the_new() {
+    fn recover(world: &mut CopiesWorld, is_away: bool) -> Checked {
+        world.volume = signed_for(1, &[0, 1, 2]);
+        let owner = world.write_alone(1)?;
+        if is_away {
+            world.stop_store(0, FOR_GOOD);
+        }
+        (0..3).for_each(|host| world.stores.set_export_is_old(host, true));
+        world.recover(world.mesh.record);
+        world.run_for(ms(4000))?;
+        if is_away {
+            world.stores.set_export_is_old(2, false);
+            world.run_for(ms(4000))?;
+        }
+        world.write(owner)
+    }
+    holds_on_six(&[], "", |world| recover(world, false));
+    holds_on_six(&[], "", |world| recover(world, true));
 }
 
 #[test]
