@@ -27,6 +27,8 @@ use tallyguard_protocol::planted::{Bug, Size};
 const MAX_LAG: Size = Size { usual: 4 << 20, shrunk: 4 << 10 };
 /// How long a finished file waits for a third store, so that its record can have three receipts.
 const PATIENCE_TICKS: u8 = 4;
+/// How long a store may at first stand still in the middle of a record. It doubles, since its disk may be that slow.
+const STANDSTILL_TICKS: u16 = 20;
 
 #[derive(Default)]
 pub(super) struct AppendQuorums {
@@ -56,6 +58,8 @@ struct AwaitedAppend {
     /// The most that each store has taken of the file, on any link.
     furthest: [u64; 6],
     ticks_without: u8,
+    /// How often a link has been hung up for standing still in the middle of it.
+    restarts: u8,
     ticks_with_two_zones: u8,
 }
 
@@ -93,6 +97,7 @@ impl AppendQuorums {
             confirmed,
             furthest: [0; 6],
             ticks_without: 0,
+            restarts: 0,
             ticks_with_two_zones: 0,
         });
         if purpose == LinkUse::Bulk && ends != Ends::Nothing {
@@ -180,6 +185,22 @@ impl AppendQuorums {
         awaited.sort_unstable();
         awaited.dedup();
         awaited
+    }
+
+    /// The links whose stores have taken the start of the awaited record, and then no more. A store that reads its log
+    /// again forgets such a start, as one of release 0.7 does after each redial, and waits for it for ever.
+    pub fn links_to_restart(&mut self, links: &mut GroupLinks) -> Vec<StoreLinkId> {
+        let mut records = self.awaited.iter_mut().filter(|it| it.file.kind == FileKind::Log);
+        let Some(record) = records.find(|it| !links.span_two_zones(it.confirmed)) else {
+            return Vec::new();
+        };
+        let (patience, mut stuck) = (STANDSTILL_TICKS << record.restarts, links.each());
+        stuck.retain(|&link| {
+            link.purpose == LinkUse::Main
+                && links.with_queue(link, |queue| queue.ticks_amid_an_append()) >= patience
+        });
+        record.restarts = (record.restarts + u8::from(!stuck.is_empty())).min(10);
+        stuck
     }
 
     /// Ends the appends, which no store will take any more.
@@ -278,6 +299,41 @@ impl AwaitedAppend {
                     && (ends == Ends::Nothing || Bug::TakenCountsAsAReceipt.is_planted())
             }
             _ => false,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tallyguard_copies::SMALL_PIECE;
+    use tallyguard_protocol::copied_volume::CopiedVolume;
+    use tallyguard_protocol::testbed::Testbed;
+
+    #[test]
+    fn only_a_store_that_stops_in_the_middle_of_a_record_is_sent_it_again_and_ever_more_seldom() {
+        let bed = Testbed::new(1);
+        let (charter, group) = (bed.paper_cell().charter, bed.group(1, &[0, 1, 2]));
+        let launch = bed.launch_with_copies(&charter, 1, "v", &group);
+        let volume = CopiedVolume::of_launch(&launch).unwrap();
+        let links = &mut GroupLinks::new(&volume, launch.identity().machine);
+        while let Some(CopiesOutput::Dial(link, _)) = links.outputs.pop_front() {
+            links.note_up(link);
+        }
+        links.set_fit(true);
+        let (mut appends, file) =
+            (AppendQuorums::default(), FileName { counter: 1, kind: FileKind::Log });
+        let (bytes, ends, reply) = (vec![0; 1 << 20].into(), Ends::Nothing, DiskReply::Done);
+        appends.submit(NewAppend { lane: Lane::Main, file, offset: 0, bytes, ends, reply }, links);
+        let link = links.each()[0];
+        for (pieces, patience) in [(1, 20), (2, 40)] {
+            let end = (pieces * SMALL_PIECE.get()) as u64;
+            appends.hear(link, &FromStore::Taken { file, end }, links);
+            for tick in 1..=patience {
+                links.tick();
+                let expected = Vec::from_iter((tick == patience).then_some(link));
+                assert_eq!(appends.links_to_restart(links), expected);
+            }
         }
     }
 }

@@ -349,6 +349,7 @@ impl CopiesCore {
         self.links.tick();
         self.appends.tick(&mut self.links);
         self.blocks.tick();
+        self.appends.links_to_restart(&mut self.links).into_iter().for_each(|it| self.hang_up(it));
         self.drive();
     }
 

@@ -39,12 +39,15 @@ pub(super) struct SendQueue {
     since_beat: u32,
     /// The weight that the store has taken in this tick, and in the last.
     pace: [u32; 2],
+    /// If the last piece that was taken had more behind it, for how many ticks the next has waited.
+    standstill: Option<u16>,
 }
 
 struct UntakenPiece {
     file: FileName,
     end: u64,
     weight: usize,
+    has_more_behind: bool,
 }
 
 impl SendQueue {
@@ -73,7 +76,12 @@ impl SendQueue {
         let size = if purpose == LinkUse::Bulk && is_quick { LARGE_PIECE } else { SMALL_PIECE };
         let piece = self.cut(size.get())?;
         let (end, weight) = (piece.offset + piece.bytes.len() as u64, weight_of(&piece));
-        self.untaken.push_back(UntakenPiece { file: piece.file, end, weight });
+        self.untaken.push_back(UntakenPiece {
+            file: piece.file,
+            end,
+            weight,
+            has_more_behind: piece.has_more_behind(),
+        });
         self.untaken_weight += weight;
         self.since_beat = self.since_beat.saturating_add(piece.bytes.len() as u32);
         Some(ToStore::Append(FilePiece { acked: owner.acked, ..piece }))
@@ -99,6 +107,7 @@ impl SendQueue {
         if let Some(taken) = at.and_then(|at| self.untaken.remove(at)) {
             self.untaken_weight -= taken.weight;
             self.weight -= taken.weight;
+            self.standstill = taken.has_more_behind.then_some(0);
             self.pace[0] = self.pace[0].saturating_add(taken.weight as u32);
         }
     }
@@ -108,7 +117,14 @@ impl SendQueue {
         // A window of small pieces is a long list, and most links are idle most of the time.
         if self.untaken.is_empty() {
             self.untaken.shrink_to(4);
+        } else if let Some(ticks) = &mut self.standstill {
+            *ticks = ticks.saturating_add(1);
         }
+    }
+
+    /// For how long the store has taken nothing, after it took part of an append.
+    pub fn ticks_amid_an_append(&self) -> u16 {
+        self.standstill.unwrap_or(0)
     }
 
     /// Sends no more of a file that was given up.
