@@ -1,12 +1,19 @@
 # No spare stands in for a home whose disk is dead
 
-Status: open
+Status: fixed
 Found by: a tester of the stores
 
-**How it shows.** A home's disk failed every operation, and its store ran on. After 100 s the volume still had two copies.
+**How it showed.** A home's disk failed every operation, and its store ran on. After 100 s the volume still had two copies.
 
-**Cause.** The owner forgets a store's debt whenever its link ends, and the other stores count any peer that answers as well.
+**Cause.** The owner forgot a store's debt whenever its link ended, and the other stores count any peer that answers as well.
 
-**The fix to try.** Let a home that has been unfit for 30 s call its own spare, and keep the debt across `link_down`.
+**Fix.** A home whose probes have failed or stalled for 30 s counts itself as lost, and calls its own spares. A volume's failure now causes a probe, and a
+faulty disk is probed every few seconds, so a short fault calls nobody. The owner counts a home as absent until it has been greeted on a new link.
+[The rule](../calling-spares.md) has the rest.
 
-**Test.** `known_issue_a_spare_stands_in_for_a_home_whose_disk_is_dead`.
+**Test.** `a_spare_stands_in_for_a_home_whose_disk_is_dead`, which was the expected failure, and `no_spare_stands_in_for_a_disk_that_fails_briefly`.
+
+**What failed.** To keep the debt until a receipt pays it would have an idle owner call spares for ever, since a store that returns is not sent the old record.
+So the greeting forgives what two zones have already.
+
+**Cost.** One probe every four seconds while a disk has a fault.

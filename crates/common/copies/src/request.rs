@@ -35,7 +35,8 @@ pub enum ToStore {
         /// As in a beat.
         acked: Option<Digest>,
     },
-    /// Asks a spare to keep a copy, since a home is silent. Answered with `Keeps`.
+    /// Asks a spare to keep a copy, or to keep it for longer. Answered with `Keeps` if that is news. A spare whose
+    /// disk is slow answers with `Counted` instead, unless it has said so already.
     Substitute,
     /// Answered with `Bytes`, in any order. A read waits for no append.
     Read {
