@@ -33,6 +33,11 @@ impl ChoreTurns {
         false
     }
 
+    /// How many things each volume that has a turn may do at once, so that all together do no more.
+    pub fn share(&self) -> usize {
+        TURNS / self.taken.max(1)
+    }
+
     pub fn give_back(&mut self) {
         self.taken -= 1;
     }

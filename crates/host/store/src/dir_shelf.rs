@@ -63,6 +63,8 @@ struct VolumeNotes {
     /// What the label should hold. It is locked while the label is replaced.
     label: Mutex<Bytes>,
     checked: Mutex<BTreeMap<FileName, InodeStamp>>,
+    /// Whether each of these is sound. All that come while the list is written share its next sync.
+    verdicts: Mutex<Vec<(FileName, bool)>>,
 }
 
 /// How a file looked when the shelf last changed it or looked at it.
@@ -467,9 +469,20 @@ impl VolumeShelf {
     }
 
     fn note_check(&self, segment: FileName, is_sound: bool) -> io::Result<()> {
-        let (mut checked, marks) = (lock(&self.notes.checked), lock(&self.notes.marks));
-        checked.extend(marks.get(&segment).and_then(|mark| Some((segment, mark.stamp?))));
-        checked.retain(|file, _| marks.contains_key(file) && (is_sound || *file != segment));
+        lock(&self.notes.verdicts).push((segment, is_sound));
+        let mut checked = lock(&self.notes.checked);
+        let verdicts = std::mem::take(&mut *lock(&self.notes.verdicts));
+        if verdicts.is_empty() {
+            return Ok(());
+        }
+        let marks = lock(&self.notes.marks);
+        for (segment, is_sound) in verdicts {
+            checked.extend(marks.get(&segment).and_then(|mark| Some((segment, mark.stamp?))));
+            if !is_sound {
+                checked.remove(&segment);
+            }
+        }
+        checked.retain(|file, _| marks.contains_key(file));
         drop(marks);
         let draft = format!("{CHECKED}{DRAFT_SUFFIX}");
         self.dir.remove_if_present(&draft)?;

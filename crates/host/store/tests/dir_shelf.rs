@@ -253,7 +253,8 @@ fn a_log_with_a_new_mode_or_link_takes_an_append_and_is_said_to_be_touched_once(
 
 #[test]
 fn many_volumes_take_few_descriptors_and_the_last_still_notices_a_restore() {
-    let root = tempfile::tempdir().unwrap();
+    // On a disk, so many syncs would take seconds.
+    let root = tempfile::tempdir_in("/dev/shm").unwrap();
     let shelf = OpenShelf(DirShelf::new(Dir::at(root.path()).unwrap()));
     for volume in 0..600u128 {
         let open = VolumeOp::Open("label".into());

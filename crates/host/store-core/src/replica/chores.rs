@@ -121,7 +121,7 @@ impl Replica {
                 return;
             }
             if !self.fetches.is_empty() {
-                let Some(target) = self.next_fetch_beside(wake) else { return };
+                let Some(target) = self.next_fetch_beside(around, wake) else { return };
                 self.begin(NextChore::Fetch(target), around);
                 continue;
             }
@@ -155,8 +155,9 @@ impl Replica {
     }
 
     /// Another file for the fetches that are under way, unless some other chore should come first.
-    fn next_fetch_beside(&self, wake: &mut NextWake) -> Option<FetchTarget> {
-        if !self.fetches.has_room() || self.files.iter().any(|it| it.1.unread.is_some()) {
+    fn next_fetch_beside(&self, around: &Surroundings, wake: &mut NextWake) -> Option<FetchTarget> {
+        let share = around.turns.share() * (1 + usize::from(self.is_awaited()));
+        if !self.fetches.has_room(share) || self.files.iter().any(|it| it.1.unread.is_some()) {
             return None;
         }
         let lacks = self.lacks();

@@ -1,7 +1,7 @@
 //! Fetches what a volume lacks from whichever peers have it, at the speed of the best.
 
 use super::Replica;
-use super::race::{Entry, Race, Runner, Standing};
+use super::race::{PeerRace, RaceEntry, Runner, RunnerStanding};
 use super::transfer::{DraftJob, Transfer, TransferStage};
 use crate::peers::PEER_PATIENCE;
 use crate::reads::{ReadRank, StreamId, StreamNews};
@@ -12,8 +12,9 @@ use tallyguard_layout::{FileKind, FileName, Listed, counter_of};
 use tallyguard_protocol::group::COPIES;
 use tallyguard_protocol::ids::{Digest, PublicKey};
 
-/// How many files a volume fetches at once, so that its links stay full between them. It stops at two large ones.
-const MOST_FILES: usize = 8;
+/// How many files a volume fetches at once, so that its links stay full between them. That leaves two of its
+/// threads for appends. It stops at two large ones.
+const MOST_FILES: usize = 14;
 const ENOUGH_BYTES: u64 = 64 << 20;
 /// If someone waits for no more than this, it costs less to fetch it from every zone than to try a slow one first.
 const FEW_BYTES: u64 = 16 << 20;
@@ -52,9 +53,9 @@ struct Fetch {
     asked: Vec<PublicKey>,
     /// Those that have given wrong bytes, and are never asked again.
     liars: Vec<PublicKey>,
-    race: Race,
+    race: PeerRace,
     /// Who may take the place of a runner that drops out. None once the disk has had no room for a race.
-    entry: Option<Entry>,
+    entry: Option<RaceEntry>,
     has_ended: bool,
 }
 
@@ -78,10 +79,10 @@ impl Fetches {
     }
 
     /// A log goes alone, since appends wait until it has been read.
-    pub fn has_room(&self) -> bool {
+    pub fn has_room(&self, share: usize) -> bool {
         let bytes = self.0.iter().map(|it| it.target.length()).fold(0, u64::saturating_add);
         self.0.iter().all(|it| !it.target.is_a_log())
-            && self.0.len() < if bytes < ENOUGH_BYTES { MOST_FILES } else { 2 }
+            && self.0.len() < share.min(if bytes < ENOUGH_BYTES { MOST_FILES } else { 2 })
     }
 
     /// The fetch that has this transfer, and its place there.
@@ -104,11 +105,11 @@ impl Fetch {
         }
     }
 
-    fn admits(&self, peer: PublicKey, entry: Entry, around: &Surroundings) -> bool {
+    fn admits(&self, peer: PublicKey, entry: RaceEntry, around: &Surroundings) -> bool {
         match entry {
-            Entry::WithSlack => around.peers.reads.has_slack(peer, around.now),
-            Entry::Idle => around.peers.reads.is_idle(peer, self.rank),
-            Entry::Any => true,
+            RaceEntry::WithSlack => around.peers.reads.has_slack(peer, around.now),
+            RaceEntry::Idle => around.peers.reads.is_idle(peer, self.rank),
+            RaceEntry::Any => true,
         }
     }
 }
@@ -123,14 +124,14 @@ impl Replica {
 
     pub(super) fn begin_fetch(&mut self, target: FetchTarget, around: &mut Surroundings) {
         let rank = ReadRank { can_wait: !self.is_awaited(), age: around.number() };
-        let (race, entry) = (Race::new(around.now), Some(Entry::WithSlack));
+        let (race, entry) = (PeerRace::new(around.now), Some(RaceEntry::WithSlack));
         let (transfers, asked, liars, has_ended) = Default::default();
         let mut fetch = Fetch { target, rank, transfers, asked, liars, race, entry, has_ended };
         let bytes =
             || self.lacks().into_iter().map(FetchTarget::length).fold(0, u64::saturating_add);
-        self.enlist(&mut fetch, Entry::Any, around);
+        self.enlist(&mut fetch, RaceEntry::Any, around);
         if !rank.can_wait && bytes() <= FEW_BYTES {
-            self.begin_race(&mut fetch, Entry::WithSlack, around);
+            self.begin_race(&mut fetch, RaceEntry::WithSlack, around);
         }
         self.fetches.0.push(fetch);
     }
@@ -200,7 +201,7 @@ impl Replica {
             return self.drop_transfers(fetch, around);
         }
         let field =
-            fetch.transfers.iter_mut().filter(|it| !it.runner.is_paused).map(|it| Standing {
+            fetch.transfers.iter_mut().filter(|it| !it.runner.is_paused).map(|it| RunnerStanding {
                 left: it.draft().map_or(u64::MAX, |draft| draft.left()),
                 is_parked: around.peers.reads.is_parked(it.stream),
                 latency: around.peers.reads.latency(it.stream.peer),
@@ -209,7 +210,7 @@ impl Replica {
         let entry = fetch.race.end_heat(field.collect(), fetch.rank.can_wait, around.now);
         if let Some(entry) = entry.filter(|_| fetch.entry.is_some()) {
             // A peer that lacked it may have it now, or have the head that has followed it.
-            if entry == Entry::Any {
+            if entry == RaceEntry::Any {
                 let runners = fetch.transfers.iter().map(|it| it.stream.peer);
                 fetch.asked = runners.chain(fetch.liars.iter().copied()).collect();
                 if let (FetchTarget::Head(head), Some(latest)) =
@@ -223,7 +224,7 @@ impl Replica {
         fetch.place_streams(around);
     }
 
-    fn begin_race(&self, fetch: &mut Fetch, entry: Entry, around: &mut Surroundings) {
+    fn begin_race(&self, fetch: &mut Fetch, entry: RaceEntry, around: &mut Surroundings) {
         fetch.entry = Some(entry);
         for at in 0..fetch.transfers.len() {
             let Transfer { stream, lost_until, .. } = fetch.transfers[at];
@@ -255,7 +256,7 @@ impl Replica {
             {
                 paused.runner.is_paused = false;
                 return fetch.place_streams(around);
-            } else if !self.enlist(fetch, Entry::Any, around) {
+            } else if !self.enlist(fetch, RaceEntry::Any, around) {
                 return;
             }
         }
@@ -285,7 +286,7 @@ impl Replica {
     }
 
     /// Begins a transfer from the best peer that has not been asked, if there is one.
-    fn enlist(&self, fetch: &mut Fetch, entry: Entry, around: &mut Surroundings) -> bool {
+    fn enlist(&self, fetch: &mut Fetch, entry: RaceEntry, around: &mut Surroundings) -> bool {
         let (manifest, peers) = (self.manifests.latest(), &around.peers);
         let (homes, zone_of) = (manifest.homes(), |it| manifest.group().zone_of(it));
         // A store most often lacks the head because the owner's host died while it sent that write.

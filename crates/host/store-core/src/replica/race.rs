@@ -16,7 +16,7 @@ const NEARLY_DONE: Duration = Duration::from_secs(1);
 
 /// Which peers may join a race.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Entry {
+pub(super) enum RaceEntry {
     /// Those whose links are quick, and have little to do.
     WithSlack,
     /// Those whose links have nothing as pressing in line.
@@ -42,7 +42,7 @@ impl Runner {
 }
 
 /// A runner at the end of a heat.
-pub(super) struct Standing<'a> {
+pub(super) struct RunnerStanding<'a> {
     pub runner: &'a mut Runner,
     pub left: u64,
     /// It waits in its link's line.
@@ -51,7 +51,7 @@ pub(super) struct Standing<'a> {
     pub latency: Duration,
 }
 
-impl Standing<'_> {
+impl RunnerStanding<'_> {
     fn speed(&self) -> u64 {
         self.runner.speed.unwrap_or(0)
     }
@@ -71,7 +71,7 @@ impl Standing<'_> {
 }
 
 #[derive(Debug)]
-pub(super) struct Race {
+pub(super) struct PeerRace {
     pub began_at: Duration,
     heat_began_at: Duration,
     pub heat_ends_at: Duration,
@@ -82,7 +82,7 @@ pub(super) struct Race {
     winning_speed: u64,
 }
 
-impl Race {
+impl PeerRace {
     pub fn new(now: Duration) -> Self {
         Self {
             began_at: now,
@@ -103,19 +103,19 @@ impl Race {
     /// Takes those that run, and pauses the losers. It says who may join, if a race is to begin.
     pub fn end_heat(
         &mut self,
-        mut field: Vec<Standing>,
+        mut field: Vec<RunnerStanding>,
         can_wait: bool,
         now: Duration,
-    ) -> Option<Entry> {
+    ) -> Option<RaceEntry> {
         let took = now - std::mem::replace(&mut self.heat_began_at, now);
-        for Standing { runner, .. } in &mut field {
+        for RunnerStanding { runner, .. } in &mut field {
             let speed = std::mem::take(&mut runner.gain) as f64 / took.as_secs_f64();
             runner.earlier_speed = runner.speed.replace(speed as u64);
         }
         let heat = field.iter().map(|it| 2 * it.latency).fold(LONGEST_HEAT, Duration::min);
         let heat = heat.max(SHORTEST_HEAT);
         // Thousands may wait in line, so each looks ever less often.
-        let is_in_line = can_wait && field.iter().all(Standing::is_in_line);
+        let is_in_line = can_wait && field.iter().all(RunnerStanding::is_in_line);
         self.heat_ends_at =
             now + if is_in_line { heat.max((now - self.began_at) / 8) } else { heat };
 
@@ -134,9 +134,9 @@ impl Race {
         } else if self.calm_until <= now {
             self.calm = (2 * self.calm).min(LONGEST_CALM);
             self.calm_until = now + self.calm * SHORTEST_HEAT;
-            Some(Entry::Any)
+            Some(RaceEntry::Any)
         } else {
-            (leader.speed() <= self.winning_speed / 4).then_some(Entry::Idle)
+            (leader.speed() <= self.winning_speed / 4).then_some(RaceEntry::Idle)
         }
     }
 }

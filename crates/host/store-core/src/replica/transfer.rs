@@ -34,11 +34,11 @@ pub(super) struct Transfer {
 #[derive(Debug)]
 pub(super) enum TransferStage {
     Locating { head: Digest, deadline: Duration },
-    Reading(Box<Draft>),
+    Reading(Box<FetchedDraft>),
 }
 
 #[derive(Debug)]
-pub(super) struct Draft {
+pub(super) struct FetchedDraft {
     pub listed: Listed,
     /// Where it starts in the file, how far that has come, and how far that is on the disk.
     pub from: u64,
@@ -70,7 +70,7 @@ enum DraftJudge {
     },
 }
 
-impl Draft {
+impl FetchedDraft {
     pub fn left(&self) -> u64 {
         self.listed.length - self.to
     }
@@ -111,11 +111,11 @@ impl Draft {
 }
 
 impl Transfer {
-    pub fn draft(&self) -> Option<&Draft> {
+    pub fn draft(&self) -> Option<&FetchedDraft> {
         if let TransferStage::Reading(draft) = &self.stage { Some(draft) } else { None }
     }
 
-    pub fn draft_mut(&mut self) -> Option<&mut Draft> {
+    pub fn draft_mut(&mut self) -> Option<&mut FetchedDraft> {
         if let TransferStage::Reading(draft) = &mut self.stage { Some(draft) } else { None }
     }
 
@@ -177,7 +177,7 @@ impl Replica {
         around.peers.reads.aim(stream, listed.file, from..listed.length);
         let (to, written) = (from, from);
         let (unwritten, verdict, has_file, is_moving, job) = Default::default();
-        let mut draft = Draft {
+        let mut draft = FetchedDraft {
             listed,
             from,
             to,
@@ -234,8 +234,8 @@ impl Replica {
         self.submit(DiskTask::Note, VolumeOp::Remove(vec![FileSlot::Fetched(number)]), around);
     }
 
-    pub(super) fn installed(&mut self, draft: &Draft, around: &mut Surroundings) {
-        let &Draft { listed, from, .. } = draft;
+    pub(super) fn installed(&mut self, draft: &FetchedDraft, around: &mut Surroundings) {
+        let &FetchedDraft { listed, from, .. } = draft;
         around.totals.mended_bytes += listed.length - from;
         if listed.file.kind != FileKind::Log {
             return self.files.insert(listed);

@@ -1,12 +1,14 @@
 //! Counts a store's volumes by their state.
 
-use super::passes::IN_MEMORY;
 use crate::pass::VolumePass;
 use crate::replica::Replica;
 use crate::{StoreCensus, StoreCore};
 use std::time::Duration;
 use tallyguard_copies::Shortfall;
 use tallyguard_protocol::ids::PublicKey;
+
+/// With thousands of volumes one census follows another without a break, so this bounds their cost.
+const VOLUMES_A_SECOND: u32 = 5_000;
 
 /// A census that is taken in steps.
 #[derive(Debug)]
@@ -19,7 +21,7 @@ pub(super) struct PacedCensus {
 impl Default for PacedCensus {
     fn default() -> Self {
         let (so_far, last) = Default::default();
-        Self { pass: VolumePass::new(IN_MEMORY), so_far, last }
+        Self { pass: VolumePass::new(VOLUMES_A_SECOND), so_far, last }
     }
 }
 
@@ -33,7 +35,6 @@ impl StoreCore {
     }
 
     /// Counts all volumes at this moment, however long that takes.
-    #[cfg(feature = "testbed")]
     pub fn census(&self) -> StoreCensus {
         let mut census = StoreCensus::default();
         self.volumes.values().for_each(|volume| self.tally(volume, &mut census));

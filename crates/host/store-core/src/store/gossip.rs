@@ -3,7 +3,7 @@
 
 mod spares;
 
-use super::passes::{Errand, IN_MEMORY};
+use super::passes::{IN_MEMORY, VolumeErrand};
 use crate::manifests::manifests_in;
 use crate::pass::{PASS_STEP, VolumePass};
 use crate::replica::Replica;
@@ -60,7 +60,7 @@ impl StoreCore {
         let (now, periods) = (self.around.now, self.around.settings.periods);
         if self.gossip.offers_at <= now {
             self.gossip.offers_at = now + periods.look;
-            self.errands.want(Errand::KeepPeers);
+            self.errands.want(VolumeErrand::KeepPeers);
             self.gossip.peers.retain(|it, _| self.around.peers.has(*it));
             for peer in self.gossip.peers.values_mut() {
                 peer.offers.want();

@@ -13,7 +13,7 @@ use crate::{
     CoreSettings, JobTicket, LinkNumber, ShelfOp, ShelfReply, StoreInput, StoreOutput, StoreTotals,
 };
 use bytes::Bytes;
-use passes::Errand;
+use passes::VolumeErrand;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Bound;
@@ -140,7 +140,7 @@ impl StoreCore {
             },
             StoreInput::Revoked(machines) => {
                 self.around.revoked = machines;
-                self.errands.want(Errand::Revocations);
+                self.errands.want(VolumeErrand::Revocations);
             }
             StoreInput::Tick => self.tick(),
         }
@@ -152,7 +152,7 @@ impl StoreCore {
     fn with(&mut self, id: VolumeId, change: impl FnOnce(&mut Replica, &mut Surroundings)) {
         let Some(volume) = self.volumes.get_mut(&id) else { return };
         // No revoked launch is heard while the pass is on its way to this volume.
-        if self.errands.is_under_way(Errand::Revocations) {
+        if self.errands.is_under_way(VolumeErrand::Revocations) {
             volume.refuse_revoked_launches(&mut self.around);
         }
         change(volume, &mut self.around);
@@ -182,11 +182,11 @@ impl StoreCore {
             {
                 self.with(volume, |_, _| {});
             } else if std::mem::take(&mut self.around.peers.have_changed) {
-                self.errands.want(Errand::PeersChanged);
+                self.errands.want(VolumeErrand::PeersChanged);
             } else if std::mem::take(&mut self.around.doubts_the_disk) {
-                self.errands.want(Errand::Look);
+                self.errands.want(VolumeErrand::Look);
             } else if self.around.room_search.begins() {
-                self.errands.want(Errand::FindRoom);
+                self.errands.want(VolumeErrand::FindRoom);
             } else if !self.run_an_errand() {
                 return;
             }
@@ -230,7 +230,7 @@ impl StoreCore {
             }
         }
         self.around.settings.capacity = capacity;
-        self.errands.want(Errand::Start);
+        self.errands.want(VolumeErrand::Start);
     }
 
     fn needs_a_trial(&self, manifest: &CopiedVolume) -> bool {

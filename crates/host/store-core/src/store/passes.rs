@@ -13,7 +13,7 @@ pub(super) const IN_MEMORY: u32 = 20_000;
 const WITH_IO: u32 = 2_000;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Errand {
+pub(super) enum VolumeErrand {
     /// The volumes that were found on the disk begin to act.
     Start,
     PeersChanged,
@@ -26,7 +26,7 @@ pub(super) enum Errand {
     KeepPeers,
 }
 
-impl Errand {
+impl VolumeErrand {
     fn volumes_a_second(self) -> u32 {
         match self {
             Self::Look | Self::FindRoom => WITH_IO,
@@ -51,14 +51,14 @@ impl Errand {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Errands(BTreeMap<Errand, VolumePass>);
+pub(super) struct Errands(BTreeMap<VolumeErrand, VolumePass>);
 
 impl Errands {
-    pub fn want(&mut self, errand: Errand) {
+    pub fn want(&mut self, errand: VolumeErrand) {
         self.0.entry(errand).or_insert_with(|| VolumePass::new(errand.volumes_a_second())).want();
     }
 
-    pub fn is_under_way(&self, errand: Errand) -> bool {
+    pub fn is_under_way(&self, errand: VolumeErrand) -> bool {
         self.0.get(&errand).is_some_and(|pass| pass.wake_at().is_some())
     }
 
@@ -77,7 +77,7 @@ impl StoreCore {
         for id in step.volumes {
             self.with(id, |volume, around| errand.visit(volume, around));
         }
-        if errand == Errand::KeepPeers && step.ends_the_lap {
+        if errand == VolumeErrand::KeepPeers && step.ends_the_lap {
             self.around.peers.drop_the_unwanted(&mut self.around.outputs);
         }
         true
