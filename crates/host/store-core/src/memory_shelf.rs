@@ -141,6 +141,12 @@ impl MemoryShelf {
         self.contents().changes
     }
 
+    /// Whether any volume has the draft of a fetch.
+    pub fn has_a_fetched_draft(&self) -> bool {
+        let is_one = |slot: &FileSlot| matches!(slot, FileSlot::Fetched(_));
+        self.contents().volumes.values().any(|it| it.files.keys().any(is_one))
+    }
+
     /// What all files and drafts take.
     pub fn bytes(&self) -> u64 {
         let contents = self.contents();

@@ -248,6 +248,11 @@ impl StoreFleet {
         self.stores[store].wires[1].bytes_a_second = Some(bytes_a_second);
     }
 
+    /// When the last bytes that a limit holds up will have passed. They stay in line even if their link ends.
+    pub fn wires_are_free_at(&self) -> Duration {
+        self.stores.iter().flat_map(|it| &it.wires).map(|it| it.free_at).max().unwrap_or_default()
+    }
+
     /// While it lies, the store changes a byte in each piece of a file that it gives a peer.
     pub fn set_lying(&mut self, store: usize, lies: bool) {
         self.stores[store].lies = lies;

@@ -19,6 +19,8 @@ struct ChaosRun {
     /// The write that still lacks its receipts.
     waiting: Option<Vec<FilePiece>>,
     hostile: usize,
+    /// So that even small files take long enough to be raced.
+    has_slow_links: bool,
     snapshots: Vec<MemoryShelf>,
 }
 
@@ -75,6 +77,9 @@ impl ChaosRun {
         let (store, other) =
             (self.random.random_range(0..stores), self.random.random_range(1..stores));
         let (world, random) = (&mut self.world, &mut self.random);
+        if self.has_slow_links && random.random_bool(0.1) {
+            world.fleet.limit_sending(store, 100 << random.random_range(0..8));
+        }
         match random.random_range(0..40) {
             0 => world.kill(store),
             1..=4 => world.start(store),
@@ -122,9 +127,15 @@ impl ChaosRun {
         self.owner.cut_from.clear();
         for store in 0..world.stores {
             world.fleet.set_lying(store, false);
+            if self.has_slow_links {
+                world.fleet.limit_sending(store, u32::MAX);
+            }
             world.fleet.shelf(store).set_full(false);
             (0..store).for_each(|other| world.fleet.set_cut(world.now, store, other, false));
             world.start(store);
+        }
+        if self.has_slow_links {
+            world.wait(world.fleet.wires_are_free_at().saturating_sub(world.now));
         }
         if let Some(pieces) = self.waiting.take() {
             let is_kept = world.try_to_commit(&mut self.owner, pieces, 20 * SECOND);
@@ -141,17 +152,26 @@ impl ChaosRun {
                 !world.files(store).iter().any(|it| needs.is_dead(*it, epoch)),
                 "store {store} keeps junk"
             );
+            assert!(!world.fleet.shelf(store).has_a_fetched_draft(), "store {store} keeps a draft");
         }
         (0..world.stores).for_each(|store| world.forgive(store));
     }
 }
 
-fn run(seed: u64) {
+fn run(seed: u64, has_slow_links: bool) {
     let mut world = World::new(3 + 3 * (seed % 2) as usize, seed);
     let (owner, random) = (world.boot(), StdRng::seed_from_u64(seed));
     let snapshots = Vec::from_iter((0..world.stores).map(|_| MemoryShelf::default()));
-    let mut run =
-        ChaosRun { world, random, owner, fenced: Vec::new(), waiting: None, hostile: 0, snapshots };
+    let mut run = ChaosRun {
+        world,
+        random,
+        owner,
+        fenced: Vec::new(),
+        waiting: None,
+        hostile: 0,
+        has_slow_links,
+        snapshots,
+    };
     for _ in 0..3 {
         run.hostile = run.random.random_range(0..3);
         (0..120).for_each(|_| run.step());
@@ -164,9 +184,20 @@ fn run(seed: u64) {
 
 #[test]
 fn no_receipt_is_false_no_head_is_lost_and_every_store_mends() {
+    sweep(false);
+}
+
+#[test]
+fn the_same_holds_while_fetches_race_over_slow_links() {
+    sweep(true);
+}
+
+fn sweep(has_slow_links: bool) {
     let seeds = std::env::var("TALLYGUARD_STORE_SEEDS").unwrap_or("0..24".into());
     let (first, end) = seeds.split_once("..").unwrap();
-    let fails = |&seed: &u64| std::panic::catch_unwind(|| Size::shrink_all(|| run(seed))).is_err();
+    let fails = |&seed: &u64| {
+        std::panic::catch_unwind(|| Size::shrink_all(|| run(seed, has_slow_links))).is_err()
+    };
     let failed =
         Vec::from_iter((first.parse().unwrap()..end.parse().unwrap()).filter(fails).take(5));
     assert_eq!(failed, [0; 0], "these seeds fail");

@@ -1,15 +1,20 @@
-//! Boots in a real directory whose owner changes the files between two of their rounds.
+//! Boots whose owner changes the files between two of their rounds.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Sender, channel};
+use tallyguard_copies::Shortfall;
+use tallyguard_protocol::copied_volume::CopiedVolume;
+use tallyguard_protocol::ids::Digest;
+use tallyguard_protocol::testbed::Testbed;
 use tallyguard_sdk::blocking::Volume;
+use tallyguard_sdk::copies::{CopiesCore, CopiesOutput, FromStore};
 use tallyguard_sdk::enclave::Dir;
 use tallyguard_sdk::protocol::Hash;
 use tallyguard_sdk::testbed::MemoryMesh;
 use tallyguard_sdk::{
     BootFiles, Completion, Directory, Disk, DiskOp, DiskReply, FileKind, FileName, Fingerprint,
-    Options,
+    Lane, Options,
 };
 
 struct InterruptedDisk(Sender<(DiskOp, Completion)>);
@@ -79,4 +84,33 @@ fn a_checkpoint_that_grows_between_two_syncs_is_judged_by_all_its_bytes_at_the_s
         let expected = if late == 1 { DiskReply::Done } else { DiskReply::Changed };
         assert_eq!(boot.perform(sync(&[checkpoint, log])).unwrap(), expected);
     }
+}
+
+#[test]
+fn a_boot_with_one_receipt_gives_a_store_that_has_passed_its_head_two_seconds() {
+    let bed = Testbed::new(1);
+    let cell = bed.paper_cell().charter;
+    let manifest = Testbed::program_manifest(cell.body.rules.origin(), cell.reference(), "volume");
+    let launch = bed.launch(0, Testbed::with_copies(manifest, bed.group(1, &[0, 1, 2]), 16 << 20));
+    let (volume, digest) = (CopiedVolume::of_launch(&launch).unwrap(), Digest::EMPTY);
+    let answer_after = |ticks: usize| {
+        let mut core = CopiesCore::new(&volume, volume.homes()[0]);
+        let dials = std::iter::from_fn(|| core.next_output());
+        let links = Vec::from_iter(dials.filter_map(|it| match it {
+            CopiesOutput::Dial(link, _) => Some(link),
+            _ => None,
+        }));
+        links[..2].iter().for_each(|link| core.link_up(*link));
+        core.submit(Lane::Main, DiskOp::List { head: digest, is_recovered: false });
+        core.receive(links[0], FromStore::Receipt { digest, log: None });
+        core.receive(links[1], FromStore::Lacks { digest, why: Shortfall::Passed });
+        (0..ticks).for_each(|_| core.tick());
+        core.receive(links[1], FromStore::Receipt { digest, log: None });
+        std::iter::from_fn(|| core.next_output()).find_map(|it| match it {
+            CopiesOutput::Done(_, answer) => answer.ok(),
+            _ => None,
+        })
+    };
+    assert!(matches!(answer_after(7), Some(DiskReply::Files(_))));
+    assert!(matches!(answer_after(8), Some(DiskReply::Lacking(_))));
 }
