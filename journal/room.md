@@ -20,6 +20,7 @@ the room that the disk or the signed space reports. Whatever a rewrite has not f
 - The logs of a small volume stay under a *ceiling*, which is the capacity less its checkpoint. Writes that would pass it skip the log.
 - A write that adds nothing needs half the usual slack, so a full small volume still overwrites its keys.
 - No table is frozen and no checkpoint is begun unless it fits. A short deletion is taken whatever the sums say, since it is the way out for a volume that is already too full.
+- A quota is forgotten only once probes have held room past it, and a small volume's log does not [outrun a question](bugs/Z670-a-volume-overfills-a-btrfs-quota.md). An owner that is short of room asks again every second.
 - A write that a rewrite would make room for starts one, and is `unavailable`. Any other is `too_large`.
 
 ## Options that were weighed
@@ -62,7 +63,7 @@ A volume with no segments can fill a little under half of its disk, where releas
 
 ## Speed
 
-The rule made writes slower, and that is open. These are medians of three runs each, in turn, on the rule's first commit. The host withheld more CPU in the runs with the rule.
+The rule's first commit seemed to slow everything. These are medians of three runs each, in turn. The host withheld 14 to 26 s of CPU from the runs with the rule, and 1 to 5 s from the others.
 
 | | Before | With the rule |
 |---|---|---|
@@ -71,4 +72,30 @@ The rule made writes slower, and that is open. These are medians of three runs e
 | Updates a second, in a scale model of 10 GB | 408,000 | 357,000 |
 | One volume at 500,000 writes a second, p50 | 3 ms | 36 ms |
 
-The likely fix, which has not been built, is to skip the sums while a disk is roomy.
+Profiles of b98ba0c1 beside 0.7, on a crowded machine, then gave these causes. The costs are from samples of CPU time. The changes were not timed one by one.
+
+| Cause | Cost | Change |
+|---|---|---|
+| A small volume made the rule's sums up to eight times for a write, and the ledger's map missed the cache at each append. | About 0.5 µs a write, where a hot volume's thread has 2 µs | It skips them while it is *roomy*: its files, table and backlog take under an eighth of its capacity, with 64 MiB to spare. A write that spills always makes them. The ledger keeps the last file's length beside the map. |
+| To prove its last ack after an idle second, an owner took ten ticks. That came with another fix. | About 0.6 µs a write in Keyhold, and ten wake-ups after a lone write | The link sets one alarm. |
+| Each write of a small volume looked up its key, to learn whether it was a deletion. Release 0.7 did so too. | One search of a page | A roomy volume skips that once the batch has another kind of write. |
+| Each new log first cut the zeros off the last. | Not measured. It is the suspect for the hot volume's p99, and was changed after the runs below. | It is done only with under 1 GiB of room. |
+
+A large volume showed no cause. It took 57,315 samples on 0.7 and 57,321 on b98ba0c1, and about as many system calls. So its loss above was probably the host's doing, as was most of Keyhold's p99.
+
+These are three runs each, in turn, of 0.7 and of the first three changes. The host withheld 9 s from the third run of 0.7, and about 1 s or less from the others.
+
+| | 0.7 | Now |
+|---|---|---|
+| Keyhold for 6 s, p50 in ms | 2.9, 3.2, 5.1 | 3.2, 3.3, 3.4 |
+| Its p99 | 5.2, 5.9, 13.1 | 6.0, 7.5, 6.5 |
+| The fleet's CPU-µs a write | 32.9, 34.9, 36.2 | 35.5, 36.1, 36.0 |
+| `fleet_late_p99_ms` | 0.2, 0.3, 1.0 | 0.3, 0.3, 0.3 |
+| `one_volume -- hot` at 50,000 writes a second, p99 | 3.5, 3.4, 3.5 | 3.8, 4.0, 4.0 |
+| At 500,000, p50 | 2.6, 17.4, 3.1 | 2.3, 2.6, 2.6 |
+| At 500,000, p99 | 36, 122, 20 | 17, 63, 110 |
+| `one_volume -- spilled-400 scale-10`, thousands loaded a second | 817, 735, 811 | 777, 813, 718 |
+| Thousands of updates a second | 516, 505, 501 | 534, 496, 453 |
+
+So the large losses are gone, but "no slower" is not shown. Beside the quiet runs of 0.7, Keyhold's fleet takes 3 to 6% more CPU, and its p99 is about 1 ms longer. What is left is probably the proofs themselves: by the workload's rates, about one
+write in fifty is followed by an idle second, and so by one more append. The last two rows stand for 4 GB, and vary too much to show a difference of 2%.

@@ -161,9 +161,24 @@ fn and_out_of_a_full_btrfs() {
 }
 
 #[test]
-#[ignore = "an open bug fails it in some runs, so it cannot be an expected failure"]
-fn known_issue_a_volume_gets_out_of_a_full_quota() {
+fn and_out_of_a_full_quota() {
     on_a_disk(SmallDisk::with_a_quota);
+}
+
+#[test]
+fn a_look_for_a_quota_that_fails_is_made_again_and_forgets_none() {
+    let scratch = tempfile::tempdir().unwrap();
+    let Some(small) = SmallDisk::with_a_quota(&scratch.path().join("small"), 20) else { return };
+    let (owner, reserve) =
+        (Directory::new(Dir::at(&small.path).unwrap()), small.path.join("reserve"));
+    owner.note(News::Reserve(2 << 20));
+    std::fs::create_dir(&reserve).unwrap();
+    owner.room();
+    std::fs::remove_dir(&reserve).unwrap();
+    assert!(owner.room() <= 20 << 20);
+    std::fs::remove_file(&reserve).unwrap();
+    std::fs::create_dir(&reserve).unwrap();
+    assert!(owner.room() <= 20 << 20);
 }
 
 #[test]

@@ -55,6 +55,10 @@ impl Log {
             && is_roomy(self.room.capacity.bytes().unwrap_or(AMPLE_BYTES), bytes)
     }
 
+    pub fn is_short_of_room(&self, store: &Store) -> bool {
+        !self.is_roomy(store, 0) && self.room.is_short(&self.rule(store))
+    }
+
     /// Gives the rule's word to the parts that set the pace.
     pub fn reckon(&mut self, store: &Store) {
         if self.is_roomy(store, 0) {
@@ -111,7 +115,7 @@ impl Log {
         };
         let shortfall = rule.shortfall(write);
         let may_delete = deletion.as_ref().is_some_and(is_the_way_out);
-        if shortfall == 0 || may_delete && rule.leaves_a_way_out(write) {
+        if shortfall == 0 || may_delete && self.room.takes_the_deletion(&rule, write) {
             self.room.refused.take_if(|_| !write.is_deletion);
             return Ok(());
         }
@@ -343,6 +347,7 @@ impl Log {
             && self.rule(store).starves_the_spill(bytes as u64);
         match (&self.checkpoint, &mut self.layers) {
             (Some(checkpoint), _) if checkpoint.awaits_record() => true,
+            (_, None) if bytes > 0 && self.room.capacity.is_outrun() => false,
             (Some(checkpoint), None) => {
                 is_logged && self.budget.has_room(store, files, bytes, checkpoint.share_left())
             }

@@ -78,6 +78,8 @@ pub(super) struct Log {
     pub files: Vec<FileName>,
     /// The volume's own that no head can ever need. They go before anything more is written.
     dead: Vec<FileName>,
+    /// The boot found some of those that are more than the proof of an ack.
+    found_leftovers: bool,
     /// These cut off what earlier instances wrote past their last acks. They go first too.
     trims: Vec<DiskOp>,
     pub budget: DiskBudget,
@@ -133,7 +135,7 @@ impl Log {
         let is_fallback = |file: &FileName| {
             !file.is_segment() && fallback.as_ref().is_some_and(|range| range.contains(file))
         };
-        let (files, dead): (Vec<FileName>, _) =
+        let (files, dead): (Vec<FileName>, Vec<_>) =
             earlier.partition(|file| loaded.may_need(**file) || is_fallback(file));
         let stored_bytes = loaded.sources.iter().map(|source| source.used.length() as usize).sum();
         let mut budget = DiskBudget::new(options.checkpoint_after, stored_bytes, loaded.log_bytes);
@@ -167,6 +169,7 @@ impl Log {
             listed: loaded.sources.iter().map(Source::listed).collect(),
             short_log,
             files,
+            found_leftovers: dead.iter().any(|it| !findings.empty_logs.contains(it)),
             dead,
             trims: loaded.trims().collect(),
             budget,
@@ -212,9 +215,9 @@ impl Log {
         self.layers.as_mut().is_none_or(|layers| layers.begin_epoch(ownership.acked(), store))
     }
 
-    /// Whether an earlier launch has left files that go before the next record.
+    /// Whether an earlier launch has left files that go before the next record, and so may make room.
     pub fn has_leftovers(&self) -> bool {
-        !self.dead.is_empty()
+        self.found_leftovers && !self.dead.is_empty()
     }
 
     pub fn backlog_bytes(&self) -> usize {

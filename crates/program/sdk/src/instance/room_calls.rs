@@ -37,6 +37,18 @@ impl Instance {
             && self.take_room_request()
     }
 
+    /// Whether its next write may be refused on the word of the disk's last answer.
+    pub(crate) fn is_short_of_room(&mut self) -> bool {
+        self.serving().is_ok_and(|(owner, _)| owner.log.is_short_of_room(&owner.store))
+    }
+
+    pub(crate) fn ask_for_room_at_once(&mut self) {
+        if let Some(room) = self.room() {
+            room.capacity.ask_again();
+            room.is_in_a_hurry = true;
+        }
+    }
+
     /// About how many bytes of new keys would be admitted. It leaves some for the zeros ahead of a log.
     pub(crate) fn room_for_writes(&mut self) -> Result<usize, Error> {
         let owner = self.serving()?.0;

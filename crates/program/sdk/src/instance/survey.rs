@@ -19,6 +19,8 @@ pub(super) struct Findings {
     headless: Option<FileName>,
     /// Files that a killed launch may have made, and that can hold nothing.
     pub stillborn: Vec<FileName>,
+    /// Those of its own logs that have only a header.
+    pub empty_logs: Vec<FileName>,
     pub witness: Witness,
 }
 
@@ -102,6 +104,7 @@ impl FileSurvey {
         match Reader::open(keys, file, start) {
             Ok(Some((_, from))) if file.kind == FileKind::Log && start.len() == HEADER_LEN => {
                 self.findings.own.push(file);
+                self.findings.empty_logs.push(file);
                 self.findings.witness.note_empty_log(file, from);
             }
             Ok(Some((reader, from))) => {

@@ -455,7 +455,8 @@ impl Directory {
         let mut slot = self.slot(name.kind);
         let directory = (offset == 0).then(|| self.dir.prepare_sync()).transpose()?;
         if offset == 0 {
-            slot.iter_mut().for_each(|ended| self.release(ended));
+            // To cut off its zeros would hold up this append, and the log is about to be removed.
+            slot.iter_mut().filter(|_| !self.room.is_ample()).for_each(|ended| self.release(ended));
             *slot = Some(Growing::new(&self.dir, name, self.create(name)?));
         }
         let growing = slot.as_mut().filter(|open| open.name == name).ok_or(ErrorKind::NotFound)?;

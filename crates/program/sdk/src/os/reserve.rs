@@ -55,7 +55,7 @@ struct HiddenQuota {
 #[derive(Default)]
 struct QuotaSearch {
     found: Option<HiddenQuota>,
-    /// The size of a small volume's files at which it looks again.
+    /// The size of a small volume's files at which it looks again. Only a look that has ended moves it.
     next_at: u64,
 }
 
@@ -122,21 +122,25 @@ impl ReserveFile {
         let mut search = lock(&self.changing);
         // A small volume says nothing until it has written, and its first write must know of a quota too.
         let told = *lock(&self.wanted);
-        let wanted @ 1.. = told.unwrap_or_else(|| held_in(dir).min(MOST_INHERITED)) else {
+        let wanted @ 1.. = told.unwrap_or_else(|| length_in(dir).min(MOST_INHERITED)) else {
             return free();
         };
         let small = small.filter(|_| wanted <= MOST_INHERITED);
         let next_at = small.filter(|it| *it >= search.next_at).map(|it| it + PROBED_GROWTH);
-        search.next_at = next_at.unwrap_or(search.next_at);
         // A tmpfs would have to find all that memory.
         let looks =
             next_at.is_some() && fstatfs(dir).is_ok_and(|it| it.filesystem_type() != TMPFS_MAGIC);
         let reach = small.map_or(PROBE_BYTES, |chain| chain + chain / 2 + PROBED_WRITES);
         match self.hold(dir, wanted, (&mut search.found, looks, reach), &free) {
-            Ok(room) => room,
+            Ok(room) => {
+                search.next_at = next_at.unwrap_or(search.next_at);
+                room
+            }
             Err(error) if is_full(&error) => 0,
-            // The volume then has only the file system's word.
-            Err(_) => free(),
+            // The volume then has only the file system's word, and what it knew of a quota.
+            Err(_) => search.found.map_or_else(&free, |quota| {
+                quota.bytes.saturating_sub(sealed_bytes(dir).unwrap_or(small.unwrap_or(u64::MAX)))
+            }),
         }
     }
 
@@ -206,8 +210,8 @@ impl ReserveFile {
         let before = if probes { sealed_bytes(dir)? } else { u64::MAX };
         let (held, free_beside) = match probes {
             true => match probe(&open(dir)?, kept, aim, &free)? {
-                // It may have met another's probe.
-                (held, _) if held < aim && quota.is_none() => {
+                // News needs a second try. It may have met another's probe, or a quota that is counted late.
+                (held, _) if (held < aim) != quota.is_some() => {
                     std::thread::sleep(
                         QUOTA_PAUSE * u32::from(Secret::random().expose()[0] % 8 + 2),
                     );
@@ -219,8 +223,18 @@ impl ReserveFile {
         };
         let is_hidden = held < aim && free_beside > LEAST_HIDDEN_STEPS * step_for(aim);
         let sealed = is_hidden.then(|| sealed_bytes(dir)).transpose()?;
-        *quota = sealed.map(|it| HiddenQuota { bytes: it.min(before) + held, met: Instant::now() });
-        Ok(if held < aim { held } else { room })
+        let met =
+            sealed.map(|it| HiddenQuota { bytes: it.min(before) + held, met: Instant::now() });
+        // Only room that the file has held past a quota shows that the quota has gone.
+        let known = quota.filter(|it| !probes || before + held <= it.bytes);
+        *quota = met.or(known.map(|it| HiddenQuota { met: Instant::now(), ..it }));
+        Ok(match *quota {
+            // A few blocks are too few to try for, and are all that such a volume has.
+            None if held == 0 && room < 2 * LEAST_STEP => room,
+            _ if held < aim => held,
+            Some(it) => room.min(it.bytes.saturating_sub(before)).max(held),
+            None => room,
+        })
     }
 
     /// Returns how much it then holds. A try for more than is `free` would take long to fail.
@@ -284,16 +298,26 @@ fn held_by(file: &File) -> io::Result<u64> {
     Ok(if found.blocks() * 512 < found.len() { 0 } else { found.len() / BLOCK * BLOCK })
 }
 
+/// Its holes count too.
+fn length_in(dir: &Dir) -> u64 {
+    dir.open_to_rewrite(NAME)
+        .and_then(|file| file.metadata())
+        .map_or(0, |it| it.len() / BLOCK * BLOCK)
+}
+
 fn held_in(dir: &Dir) -> u64 {
     dir.open_to_rewrite(NAME).and_then(|file| held_by(&file)).unwrap_or(0)
 }
 
 /// Grows the file from `kept` towards `aim` for a moment. Returns how far it got, and what was `free` then.
 fn probe(file: &File, kept: u64, aim: u64, free: impl Fn() -> u64) -> io::Result<(u64, u64)> {
-    // Any other failure, as where there is no `fallocate`, shows no quota.
-    let held = grow_with(allocate, file, kept, aim).unwrap_or(aim);
+    let held = match grow_with(allocate, file, kept, aim) {
+        // Without `fallocate` no quota can be found.
+        Err(error) if Errno::from_io_error(&error) == Some(Errno::OPNOTSUPP) => Ok(aim),
+        held => held,
+    };
     let free_beside = free();
-    cut(file, kept).map(|_| (held, free_beside))
+    cut(file, kept).and(held).map(|held| (held, free_beside))
 }
 
 /// Grows the file from `held` towards `aim`, as far as the disk has room. Returns how much it then holds.

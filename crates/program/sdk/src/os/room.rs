@@ -43,6 +43,7 @@ pub(super) struct DirectoryRoom {
     /// What the file system reported at the last answer, unless a quota was the limit.
     reported: Mutex<Option<u64>>,
     lacks_roots_blocks: AtomicBool,
+    is_ample: AtomicBool,
     committed: Mutex<BtrfsRoom>,
 }
 
@@ -56,6 +57,11 @@ impl DirectoryRoom {
         self.has_leftovers.store(false, Relaxed);
         self.chain.store(chain, Relaxed);
         self.slack.store(slack, Relaxed);
+    }
+
+    /// Whether the last answer was so large that a few MiB do not matter.
+    pub fn is_ample(&self) -> bool {
+        self.is_ample.load(Relaxed)
     }
 
     pub fn note_release(&self) {
@@ -104,6 +110,7 @@ impl DirectoryRoom {
 
     pub fn measure(&self, dir: &Dir, is_small: bool) -> u64 {
         let room = self.measure_now(dir, is_small);
+        self.is_ample.store(room >= AMPLE_BYTES, Relaxed);
         let reported = reported_for(dir).filter(|it| *it <= room.saturating_add(LEAST_GAIN));
         *self.reported.lock().expect("no disk operation panics") = reported;
         room

@@ -1,11 +1,14 @@
-//! What an owner's wait for idleness costs, on a link that has alarms.
+//! What an idle owner does, on a link that has alarms.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::mpsc::{Sender, channel};
 use std::time::Duration;
 use tallyguard_protocol::envelope::Envelope;
+use tallyguard_protocol::ids::Hash;
 use tallyguard_sdk::blocking::Volume;
 use tallyguard_sdk::testbed::{MemoryDisk, MemoryLink, MemoryMesh};
-use tallyguard_sdk::{Inbox, Link, Options};
+use tallyguard_sdk::{Completion, Disk, DiskOp, FileName, Inbox, Link, Options};
 
 /// It tells the test of each request: None for a tick.
 struct TimedByHand {
@@ -66,4 +69,52 @@ fn an_owner_takes_one_tick_after_its_last_ack_and_an_alarm_then_has_it_prove_tha
         stored() > unproved
     };
     assert!((0..6000).any(has_grown));
+}
+
+/// As under a quota, only a question shows its room. It tells the test of each answer.
+struct DiskWithAQuota(MemoryDisk, Arc<AtomicU64>, Sender<u64>);
+
+impl Disk for DiskWithAQuota {
+    fn submit(&self, op: DiskOp, done: Completion) {
+        self.0.submit(op, done);
+    }
+
+    fn room(&self) -> u64 {
+        let room = self.1.load(SeqCst);
+        _ = self.2.send(room);
+        room
+    }
+
+    fn read_block(
+        &self,
+        file: FileName,
+        at: u32,
+        length: u32,
+        hash: Hash,
+    ) -> std::io::Result<Vec<u8>> {
+        self.0.read_block(file, at, length, hash)
+    }
+}
+
+#[test]
+fn an_owner_that_is_short_of_room_finds_by_itself_what_has_come_back() {
+    let (mesh, room) = (MemoryMesh::new(0), Arc::new(AtomicU64::new(20 << 10)));
+    let ((requests, requested), (answers, answered)) = (channel(), channel());
+    let link = TimedByHand { link: mesh.link(), inbox: None, requests };
+    let disk = DiskWithAQuota(MemoryDisk::default(), room.clone(), answers);
+    let volume = Volume::open(mesh.launch("v"), disk, link, Options::default()).unwrap();
+    let patience = Duration::from_secs(60);
+    assert_eq!(answered.recv_timeout(patience), Ok(20 << 10));
+    room.store(100 << 20, SeqCst);
+    std::thread::spawn(move || {
+        for (inbox, alarm) in requested {
+            std::thread::sleep(alarm.unwrap_or(tallyguard_sdk::TICK));
+            if alarm.is_some() { inbox.ring() } else { inbox.tick() }
+        }
+    });
+    // One question is open at a time, so the first answer has been taken before the second is given.
+    for _ in 0..2 {
+        assert_eq!(answered.recv_timeout(patience), Ok(100 << 20));
+    }
+    volume.put("key", vec![1; 500 << 10]).unwrap();
 }

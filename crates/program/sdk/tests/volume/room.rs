@@ -371,6 +371,19 @@ fn deletions_that_each_free_much_need_no_room_for_a_last_one() {
 }
 
 #[test]
+fn nor_do_they_where_each_follows_one_that_frees_nothing() {
+    let mut site = SmallSite::new(0, 100_000 * KIB);
+    (0..9).for_each(|key| site.put(format!("{key}"), 100 * KIB).unwrap());
+    site.rig.rest();
+    site.rig.capacity = Some(site.rig.disks[0].used() + 20 * KIB);
+    site.close();
+    for key in (0..9).flat_map(|key| ["absent".into(), key.to_string()]) {
+        site.write(vec![(key.into(), None)]).unwrap();
+    }
+    site.put("again", 10 * KIB).unwrap();
+}
+
+#[test]
 #[should_panic = "it must delete more at once"]
 fn known_issue_a_volume_that_others_have_crowded_deletes_key_by_key() {
     assert!(!out_of_room_for_deletions().1, "it must delete more at once");
@@ -387,4 +400,33 @@ fn refused_writes_ask_the_disk_one_question_at_a_time() {
         instance.take_room_request()
     });
     assert_eq!(questions.count(), 1);
+}
+
+#[test]
+fn writes_do_not_outrun_a_slow_answer_about_the_room() {
+    let mut site = SmallSite::new(0, 100_000 * KIB);
+    site.rig.options.spills = SpillLimits::NEVER;
+    site.relaunch();
+    site.put("first", 10).unwrap();
+    site.rig.settle();
+    let instance = site.rig.instance(site.owner);
+    instance.check_files();
+    assert!(instance.take_room_request());
+    for key in 0..10 {
+        site.start(vec![(vec![key], Some(vec![1; 500 * KIB]))]).unwrap();
+        site.rig.settle();
+    }
+    assert!(site.rig.disks[0].used() < 4000 * KIB, "{}", site.rig.disks[0].used());
+    site.rig.instance(site.owner).note_room(90_000 << 10);
+    site.wait();
+}
+
+#[test]
+fn the_proof_of_an_ack_does_not_pass_for_room_that_is_being_made() {
+    let mut site = SmallSite::new(0, 1000 * KIB);
+    site.put("key", 100 * KIB).unwrap();
+    site.relaunch();
+    site.close();
+    let refusal = site.start(vec![(b"large".into(), Some(vec![1; 900 * KIB]))]);
+    assert_eq!(refusal.unwrap_err().code(), Code::TooLarge);
 }

@@ -6,6 +6,8 @@
 use crate::disk::{DiskOp, DiskReply, DiskResult, FileName, Lane};
 use std::collections::BTreeMap;
 
+const MOST_UNANSWERED: u64 = 2 << 20;
+
 /// What a lane's outstanding operation does to the files.
 #[derive(Default)]
 enum SizeChange {
@@ -112,6 +114,11 @@ impl DiskCapacity {
     pub fn note_gain(&mut self, gain: u64) {
         self.bytes = self.bytes.map(|bytes| bytes + gain.min(u32::MAX.into()));
         self.is_stale = true;
+    }
+
+    /// Whether much has been appended since a question that is still open. Its answer may tell of a quota.
+    pub fn is_outrun(&self) -> bool {
+        self.answered < self.asked && self.unasked > MOST_UNANSWERED
     }
 
     pub fn has_asked(&self) -> bool {

@@ -20,6 +20,8 @@ const LEAST_HOLDING_BYTES: u64 = 1 << 20;
 const ASKING_SHARE: u64 = 8;
 /// A roomy one asks after this much, which is often enough for the disk to look for a quota.
 const ROOMY_ASKING_BYTES: u64 = 1 << 20;
+/// What deletions may log in a row beyond their share of the last room. It is less than a launch's own block.
+const MOST_OVERDRAWN: u64 = 2 << 10;
 
 /// A launch may be killed right after its first answer, as may every launch after it. So where rewrites are
 /// behind, that answer waits for them.
@@ -46,6 +48,8 @@ pub(super) struct VolumeRoom {
     pub snapshot_bytes: u64,
     pub first_answer: FirstAnswer,
     told_reserve: Option<u64>,
+    /// What deletions have logged since the last that took only its share.
+    overdrawn: u64,
 }
 
 impl VolumeRoom {
@@ -59,6 +63,7 @@ impl VolumeRoom {
             snapshot_bytes: 0,
             first_answer: FirstAnswer::NotWritten,
             told_reserve: None,
+            overdrawn: 0,
         }
     }
 
@@ -68,6 +73,24 @@ impl VolumeRoom {
 
     pub fn holds_answers(&self) -> bool {
         matches!(self.first_answer, FirstAnswer::AwaitsRoom | FirstAnswer::AwaitsMerges)
+    }
+
+    /// Whether a volume that is too full takes this deletion. One may free nothing by itself, as when it is
+    /// repeated, or unlinks a file whose blocks the next one deletes.
+    pub fn takes_the_deletion(&mut self, rule: &RoomRule, write: WriteSize) -> bool {
+        if rule.leaves_a_way_out(write) || rule.takes_its_share(write) {
+            self.overdrawn = 0;
+            return true;
+        }
+        let is_taken = self.overdrawn + write.logged <= MOST_OVERDRAWN;
+        self.overdrawn += if is_taken { write.logged } else { 0 };
+        is_taken
+    }
+
+    /// Whether others could end a shortage, by leaving room on the disk.
+    pub fn is_short(&self, rule: &RoomRule) -> bool {
+        let is_nearly_full = || rule.room_for_writes() < LEAST_HOLDING_BYTES;
+        !self.has_copies && (self.refused.is_some() || is_nearly_full())
     }
 
     /// Refuses a write that lacks `shortfall` bytes, but only for now if a rewrite `makes_room`.

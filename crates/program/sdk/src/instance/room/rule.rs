@@ -171,12 +171,12 @@ impl RoomRule {
         self.segments.is_some()
             || self.chain + self.backlog + write.logged + last <= self.capacity
             || Self { table: write.table, ..*self }.rewrite_fits()
-            || self.takes_its_share(write)
     }
 
     /// Whether the room would last until the table is empty, if every deletion freed as much for its log.
-    fn takes_its_share(&self, write: WriteSize) -> bool {
-        let left = self.capacity.saturating_sub(self.chain + self.backlog + LEAST_MARGIN);
+    pub fn takes_its_share(&self, write: WriteSize) -> bool {
+        let left = self.capacity.saturating_sub(self.chain + self.backlog);
+        let left = left - LEAST_MARGIN.min(left / 2);
         let freed = self.table.bytes.saturating_sub(write.table.bytes);
         u128::from(write.logged) * u128::from(self.table.bytes)
             <= u128::from(freed) * u128::from(left)
