@@ -204,3 +204,16 @@ The question for separate machines: when a volume's three copies are on three ma
 One machine cannot say. Its disk does 30,000 of the million syncs a second, and its cores cannot hold the cell beside 120,000 launches. Earlier runs kept a volume's copies on one machine, so no zone could answer for a starved one.
 
 A few machines come first, to try the method and to measure what a group of six hosts costs once its links cross the network. That gives the smallest set for the full size.
+
+### The method
+
+| Option for the benchmark | Why |
+|---|---|
+| Each host's programs and store on its own machine | It is the real layout. But a volume's three instances would be in three processes, and the check of every answer needs them in one. |
+| Stores that follow the plan by themselves, with no link to the run | The audit of copies needs the last ack, and a lost host must fall silent with its programs. |
+| **Programs stay together, and each zone's stores run in a rack on another machine** | The checks do not change. One code path serves both layouts, since a run on one machine has its rack on a thread. |
+
+So a program has no store on its own machine, and a store's agent is a network hop away. Both make the waits a little longer than on real hosts.
+
+On thirteen machines, six groups cost 2.5 cores beside the programs and 1.9 on each zone's machine, with the network's tunnel. So the full size needs 48 fleet machines of 8 cores with seven groups each, and 144 of 4 cores for their stores.
+Six of 8 cores run the cell and 36 of 3 the gateways, which makes 234 machines and 1,116 cores. A first full run, while the changes are half done, asks what limits them. A second compares the result with release 0.7.
