@@ -17,7 +17,7 @@ use tallyguard_ops::files::document::Document;
 use tallyguard_ops::files::keys::{RootKey, check_may_sign};
 use tallyguard_ops::{Invalid, MeshDir};
 use tallyguard_platform::PlatformRoot;
-use tallyguard_protocol::group::COPIES;
+use tallyguard_protocol::group::{COPIES, MAX_MACHINES_IN_A_ZONE};
 use tallyguard_protocol::order::BENCHMARK_PROGRAM;
 use tallyguard_sdk::DiskThreads;
 use tempfile::TempDir;
@@ -51,7 +51,7 @@ pub struct Options {
     pub breakdown: bool,
     pub host_disk: HostDisk,
     pub disk_threads: NonZero<usize>,
-    /// Where `bench stores` listens, for each zone. With none, real stores run on this machine.
+    /// Where `bench stores` listens. With none, real stores run on this machine.
     pub store_machines: Vec<String>,
     pub history: Option<PathBuf>,
     pub history_every: NonZero<usize>,
@@ -138,8 +138,8 @@ impl Options {
                 "--stores needs --host-disk real, and a workload with `copies = 3`",
             )?;
             require(
-                self.store_machines.len() == COPIES,
-                "--stores takes one address for each zone",
+                [COPIES, COPIES * MAX_MACHINES_IN_A_ZONE].contains(&self.store_machines.len()),
+                "--stores takes one address for each zone, or for each of a group's six hosts",
             )?;
             let forges_a_copy = |kind: &FaultKind| {
                 matches!(

@@ -116,7 +116,8 @@ struct MachineArgs {
     disk_threads: NonZero<usize>,
     // Gains copies that share no disk or core. Off, since it needs three more machines. Turn it on
     // to measure lost zones at full size. See journal/copies-at-scale.md.
-    /// Put each zone's real stores on another machine, where `bench stores` listens.
+    /// Put real stores where `bench stores` listens: one address for each zone, or six for the
+    /// hosts of each group.
     #[arg(long, value_name = "A,B,C", value_delimiter = ',')]
     stores: Vec<String>,
     /// A folder on the disk that is to be measured.

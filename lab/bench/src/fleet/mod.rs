@@ -63,7 +63,7 @@ pub struct Setup<'a> {
     /// What the volumes' names start with.
     pub run: &'a str,
     pub disks: Disks,
-    /// By zone. With none, real stores run on this machine.
+    /// Hosts are dealt over these in turn, as over the zones. With none, real stores run on this machine.
     pub store_machines: &'a [String],
     pub breakdown: bool,
     /// The file, and how many volumes there are for each that it records.

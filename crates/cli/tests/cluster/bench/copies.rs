@@ -94,12 +94,23 @@ fn real_stores_outlast_a_slow_disk_and_a_lost_host() {
 
 #[test]
 fn each_zones_real_stores_can_run_elsewhere_and_that_zone_can_be_lost() {
+    lose_a_zone_of_stores_on([&[0, 3], &[1, 4], &[2, 5]]);
+}
+
+#[test]
+fn so_can_each_host_of_a_group() {
+    lose_a_zone_of_stores_on([&[0], &[1], &[2], &[3], &[4], &[5]]);
+}
+
+/// Takes the hosts that each machine should get.
+fn lose_a_zone_of_stores_on<const MACHINES: usize>(hosts: [&[usize]; MACHINES]) {
     let bench = with_copies(&[
         r#"at_s = 0, kind = "host-slow-disk", zone = 0, for_s = 1, delay_ms = 20"#,
         r#"at_s = 1.1, kind = "host-loss", zone = 1, for_s = 2"#,
     ]);
-    let mut machines = [0, 1, 2].map(|zone| {
-        let (dir, listen) = (format!("zone-{zone}"), format!("127.0.0.{}:0", zone + 2));
+    let mut machines = hosts.map(|hosts| {
+        let (dir, listen) =
+            (format!("machine-{}", hosts[0]), format!("127.0.0.{}:0", hosts[0] + 2));
         std::fs::create_dir(bench.path(&dir)).unwrap();
         let flags = ["bench", "stores", "--json", "--keep", "--dir", &dir, "--listen", &listen];
         Process::spawn(&mut bench.tallyguard(&flags))
@@ -112,12 +123,15 @@ fn each_zones_real_stores_can_run_elsewhere_and_that_zone_can_be_lost() {
     assert_eq!((report.arrivals(), report.get("copies.unmended")), (ARRIVALS, 0.0));
     assert!(report.get("takeovers.count") > 0.0 && report.get("copies.mend_s") >= 2.0);
     assert!(report.get("slow_disks.syncs") > 0.0 && report.get("beats_per_s") > 0.0);
-    for zone in 0..3 {
+    for hosts in hosts {
         let within = |dir| std::fs::read_dir(dir).unwrap().map(|it| it.unwrap().path());
-        let homes = within(bench.path(&format!("zone-{zone}"))).flat_map(within);
+        let homes = within(bench.path(&format!("machine-{}", hosts[0]))).flat_map(within);
         let mut homes = Vec::from_iter(homes.map(|it| it.file_name().unwrap().to_owned()));
         homes.sort();
-        assert_eq!(homes, [zone, zone + 3].map(|host| format!("host-{host}")).map(OsString::from));
+        assert_eq!(
+            homes,
+            Vec::from_iter(hosts.iter().map(|it| OsString::from(format!("host-{it}"))))
+        );
     }
 }
 

@@ -1,7 +1,7 @@
 //! With `--host-disk real`, each host's store is the product's own process, on a real directory.
 //!
 //! Programs reach it over attested TCP links, and it reads heads through its host's agent.
-//! It runs in a [`rack`], on this machine or on its zone's.
+//! It runs in a [`rack`], on this machine or on another.
 
 mod audit;
 mod doors;
@@ -84,7 +84,7 @@ impl RealStores {
         // In this order, so that a failure drops the links first.
         let (threads, racks): (Vec<_>, Vec<_>) = racks.into_iter().map(|it| (it.1, it.0)).unzip();
         let place = |&host: &usize| {
-            let rack = workload.zone_of(host) % racks.len();
+            let rack = host % racks.len();
             match racks[rack].await_reply(RackTask::ReservePort) {
                 Some(RackReply::Port(listen)) => Ok(PlacedStore { host, rack, listen }),
                 _ => Err(failures.try_recv().unwrap_or_else(io::Error::other)),
