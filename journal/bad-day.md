@@ -214,3 +214,32 @@ It was not traced, and is the next thing to try.
 
 Release 0.7 ran the day twice, with [a slow start for bursts of launches](boot-storms.md#a-slow-start). It missed too, with 60 and 79 ms, and the disk stalled at 582 and 588 s.
 That makes four runs with a stall just after the last fault, in which two nodes return on old disks at 580 s. Freeing their files is the first suspect.
+
+## The stall near 590 s
+
+It was not the old disks, but [the kernel writing back the nodes' text logs](bugs/Z770-the-nodes-text-logs-stalled-their-syncs.md). If that is so, the stall must move with `vm.dirty_expire_centisecs`, and need no fault at that moment.
+So we shortened that setting on a machine that ran nothing else. The day's fleet and load ran for 52 s, with three storms of 7,500 boots in the first 17 s and no other fault. `cachestat` showed the logs' unwritten pages five times a second.
+
+c1bcf173 and b1cfd601 differ only in the fix, and ran in turn with a new seed for each pair. The host withheld at most 3.2 s from a run, and the fleet was 0.4 to 0.5 ms late at the p99.
+
+| The kernel's expiry, s | 45 | 52 | 59 |
+|---|---|---|---|
+| Before: 82 MB were written back at, s | 37.5 | 44.0 | 49.0 |
+| The longest write began at, s | 37.4 | 43.9 | 49.0 |
+| The p99.999 and the longest, ms | 74, 90 | 73, 81 | 85, 95 |
+| After: the most that the six logs had unwritten, MB | 1.6 | 1.6 | 1.6 |
+| The p99.999 and the longest, ms | 23, 30 | 20, 30 | 19, 22 |
+
+The whole run's CPU time rose by 1%, which is within its range. The longest wait now comes as the first 7,500 programs crash, where it was 28, 19 and 24 ms before.
+
+| Option | Why |
+|---|---|
+| Put the benchmark's logs in memory | It would hide what an operator's nodes do. The benchmark was not changed. |
+| Log no claims | Those lines are the only history that outlasts a cell's bounded record. |
+| `sync_file_range` | It is the exact call, but an enclave's filter refuses it, and platforms are upgraded apart from nodes. |
+| `posix_fadvise` | Linux starts the writeback, but does not promise to. |
+| `fdatasync` on the thread that writes the log | A slow disk would fill the queue, and lose lines in a storm. |
+| **`fdatasync` on another thread** | It costs an idle thread in each process that logs. |
+
+Under the shipped units the file is journald's, which a node cannot sync. We fed a real journald 8,000 such lines in 4 s. By default 8.6 MB were unwritten by then, and stayed so.
+With `SyncIntervalSec=1s` the most was 6.4 MB, about half of which a burst dirties at once, and all was written within a second of the end. So the setting bounds a writeback, but less tightly than the node's own syncs. We did not time a cell's writes under journald.
