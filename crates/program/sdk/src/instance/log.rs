@@ -149,6 +149,8 @@ impl Log {
         let inherited =
             InheritedLayers { listed: &segments, are_unread: boot.leaves_segments_unread() };
         let stored_group = loaded.inventory.as_ref().and_then(|inventory| inventory.group);
+        // A launch that only reads leaves a volume of an earlier format as it is.
+        let owes_proof = group.is_none() && !boot.is_proved && loaded.inventory.is_some();
         let timeout = options.timeout;
         let layers = || LayerFiles::new(spills, timeout, group.is_some(), inherited, &loaded.store);
         Self {
@@ -165,7 +167,7 @@ impl Log {
             backlog_bytes: 0,
             tip: claimed.digest,
             writer: None,
-            proofs: AckProofs::inheriting(group.is_none() && !boot.is_proved),
+            proofs: AckProofs::inheriting(owes_proof),
             listed: loaded.sources.iter().map(Source::listed).collect(),
             short_log,
             files,
