@@ -11,6 +11,9 @@ on a new address.
 **Fix.** `run` goes on looking the names up, with the resolver and the cache that nodes and relays have, and follows the config too. It writes new addresses to
 a file in the launch's directory, which the SDK reads at each dial. [The stores' addresses](../stores-addresses.md) has the other channels that were weighed.
 
+That alone failed the first test. Its old address takes connections and never answers, and a dial had no deadline, so the launch never tried the new one. A dial now ends after 10 s.
+A standby says that it is ready only once it hears two zones.
+
 **Tests.** `a_running_program_follows_a_store_to_its_new_address`, `a_standby_that_starts_without_dns_takes_over_once_that_is_back` and
 `a_later_address_replaces_the_first_and_outlasts_its_file`.
 

@@ -63,7 +63,7 @@ fn a_store_that_lacks_room_for_good_reads_each_head_only_now_and_then() {
         assert!(!admits_another(&mut world));
         world.wait(10 * MILLISECOND);
     }
-    assert!((1..=10).contains(&(world.readings - before)), "{}", world.readings - before);
+    assert!((5..=8).contains(&(world.readings - before)), "{}", world.readings - before);
 }
 
 #[test]
