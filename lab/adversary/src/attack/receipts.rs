@@ -95,7 +95,7 @@ pub fn full_quota(trial: &mut Trial) -> Result<String> {
         Some(copies)
     });
     let cramped = cramped.launch(&Snapshot::default())?;
-    trial.initiator(&cramped);
+    let greeting = trial.initiator(&cramped);
     cramped.send(trial.next_write());
     let heard = cramped.hear(LONG_WAIT);
     if trial.is_success(&heard) {
@@ -104,7 +104,10 @@ pub fn full_quota(trial: &mut Trial) -> Result<String> {
     drop(cramped);
     let successor = trial.restart_in(0)?;
     trial.write(&successor)?;
-    Ok(format!("it wrote to the other zones, and with no room left it {heard}"))
+    Ok(format!(
+        "it wrote to the other zones, and with no room left it {}",
+        greeting.unwrap_or(heard)
+    ))
 }
 
 /// While the other zones are down, zone 0's stores offer a boot an endless log. Then they babble at the owner.

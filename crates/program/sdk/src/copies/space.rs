@@ -32,8 +32,8 @@ impl SignedSpace {
         let (used, quota) = (needs.files().map(|it| it.length).sum::<u64>(), self.quota);
         if used > quota {
             return Err(Error::BadLaunch(format!(
-                "the volume's files take {used} bytes, but this manifest's space is {quota}; launch it \
-                 with the volume's latest manifest, or sign a larger --space"
+                "the volume's files take {used} bytes, but this manifest's signed space is {quota}; launch \
+                 it with the volume's latest manifest, or sign a larger --space"
             )));
         }
         Ok(())
