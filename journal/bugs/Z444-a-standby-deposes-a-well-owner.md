@@ -1,18 +1,23 @@
 # A standby deposes a well owner
 
-Status: open
+Status: fixed
 Found by: testers of the stores and of their limits, and a review of their finds
 
-**How it shows.** The owner ends with `fenced` after a statement of 5 MB on a link of 20 Mbit/s, after a cut of 1.6 s between all hosts, or when one
-of two stopped stores comes back. Nothing is lost.
+**How it showed.** The owner ended with `fenced` after a statement of 5 MB on a link of 20 Mbit/s, after a cut of 1.6 s between all hosts, or when one
+of two stopped stores came back. Nothing was lost.
 
-**Cause.** A standby takes silence for proof, and never asks whether it suffered the same fault. Beats wait behind appends on one link, and an owner
-sends none while it reaches only one zone.
+**Cause.** A standby took silence for proof, and never asked whether it had suffered the same fault. Beats waited behind appends on one link, and an
+owner sends none while it reaches only one zone.
 
-**The fix to try.** When in doubt, the owner keeps its place by writing. A standby claims at once only if it has heard two zones' holders for the last
-3 s, and otherwise first watches the head stand still for 3 s. An owner that can write but misses stores writes an empty record each second. It beats
-between small pieces. A model of that rule deposed no well owner in any of 53,368 networks. Counting appends as beats is unsafe, since an owner
-withholds beats on purpose.
+**Fix.** [One rule for takeovers](../takeovers.md): in doubt a standby watches the head, and the owner keeps its place by writing. For the large write,
+an owner [sends small pieces and beats between them](../moving-work.md).
 
-**Tests.** `known_issue_a_short_cut_between_all_hosts_starts_no_takeover` and `known_issue_the_return_of_two_homes_stores_starts_no_takeover`. None
-shows the large write.
+**Tests.** In the simulator, `a_short_cut_between_all_hosts_starts_no_takeover` and the three tests that follow it, and
+`nor_does_that_of_two_whole_hosts_which_the_owner_is_slow_to_dial`. They catch the planted bugs `NoStandbysRollCall`, `StandbyForgetsItsLapse`,
+`OwnersOwnStoreIsIgnored` and `StoreBlamesTheOwnerForItsOwnFault`. The large write has
+`no_standby_takes_over_from_an_owner_whose_writes_each_need_seconds_of_its_links`.
+
+**Cost.** A standby in doubt takes over after about 4.5 s, in place of 1.3.
+
+**What failed.** The review's rule alone still deposed an owner after a cut of under a second, and after two hosts rebooted with new standbys. Both were
+found by reading, and shown in the simulator. Counting appends as beats is unsafe, since an owner withholds beats on purpose.

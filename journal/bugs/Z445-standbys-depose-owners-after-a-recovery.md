@@ -1,15 +1,18 @@
 # After a recovery, standbys depose owners that should carry on
 
-Status: open
+Status: fixed
 Found by: the check of clients' records, and a review of its finds
 
-**How it shows.** After a recovery that lost nothing, 4 of 40 standbys that had slept through a change of owner fenced their owners. It is a race.
-In release 0.7, standbys also won when a spare that both needed returned 15 s after the recovery. That no longer shows, on real processes or in the
-simulator, though no change was aimed at it.
+**How it showed.** After a recovery that lost nothing, 4 of 40 standbys that had slept through a change of owner fenced their owners. It was a race.
+In release 0.7, standbys also won when a spare that both needed returned 15 s after the recovery.
 
-**Cause.** A dormant standby's epoch is stale, so `yields_to_a_renewal` is false, and it waits one second in place of a timeout. Its wait also starts
+**Cause.** A dormant standby's epoch was stale, so it took the recovery for a fence, and waited one second in place of a timeout. Its wait also started
 before anybody could claim.
 
-**The fix to try.** The rule of [Z444](Z444-a-standby-deposes-a-well-owner.md), with a wait of one timeout from the standby's own receipts.
+**Fix.** Under [the rule for takeovers](../takeovers.md), a head with no owner counts as recovered unless this standby has seen that very epoch with an
+owner, in this cell. The timeout counts from when the stores would let the standby claim.
 
-**Test.** `known_issue_a_standby_that_slept_through_a_launch_lets_its_owner_carry_on_after_a_recovery`.
+**Tests.** `a_standby_that_slept_through_a_launch_lets_its_owner_carry_on_after_a_recovery` and
+`its_wait_begins_only_when_the_spares_that_both_need_are_back`, which catch the planted bug `RenewalGetsNoTime`.
+
+**Cost.** A standby that is launched after a recovery now waits a timeout too, where it waited a second. A plain launch does not wait.

@@ -1,15 +1,28 @@
 # No standby takes over after some moves
 
-Status: open
+Status: open after a move to a cell that was once recovered. The drained cell is fixed.
 Found by: a tester of the core
 
 **How it shows.** A volume moved to a cell that had once been recovered. With its owner's host and one spare down, no launch could boot. And after a
 cell was drained and stopped, standbys still said that they were ready, and never took over.
 
 **Cause.** `RecoveredHeads::judge` takes any counter from below the cell's generation for a recovered head, which needs two whole zones.
-`Instance::look_for_move` acts only for an owner.
+`Instance::look_for_move` acted only for an owner.
 
-**The fix to try.** Have the record say that a recovery has touched it, until the next claim. Have `look_for_move` wake a dormant standby too.
+**Fix of the drain.** The drain's hint now wakes a dormant standby too. That was not enough on real processes: the stores had read no head while the owner
+beat, so they still asked the stopped cell. They now follow the hint too, at one reading for each volume. The tests are
+`a_waiting_standby_looks_for_its_volume_when_its_cell_is_drained` and `it_follows_its_volumes_out_of_a_drained_cell_before_that_stops`.
 
-**Tests.** `known_issue_a_waiting_standby_looks_for_its_volume_when_its_cell_is_drained` and
-`known_issue_a_move_to_a_cell_that_was_once_recovered_makes_no_boot_need_two_whole_zones`.
+**What is open.** A boot sees the same record after an ordinary move as after `order resend --delivered`, which puts back an old record with its old
+owner. These were weighed, and none was built:
+
+| Idea | What stands against it |
+|---|---|
+| Trust a head that has an owner | The resent record has one, so the boot would skip the search for lost writes. |
+| Clear the owner in a resend, from level 8 | A boot cannot see the level, or whether the resend came before it. |
+| Have the owner jump to a counter of the new generation | A successor's claim jumps to the same counters. |
+| Have a standby search while all stores are up, and remember that | A dormant standby does not learn of a plain move, and it would not help a boot. |
+| Have the owner claim again after such a move | This is sound, and the one to try. The cell must let an owner claim, from level 8. A renewal can also end a busy program, so it should wait for two whole zones and a pause in the writes. |
+| Mark the record until its next claim | It changes every program's frames. |
+
+**Expected to fail.** `known_issue_a_move_to_a_cell_that_was_once_recovered_makes_no_boot_need_two_whole_zones`.

@@ -25,7 +25,8 @@ pub enum FromStore {
         /// Why.
         why: Shortfall,
     },
-    /// The store has accepted the launch as the owner. It says this again if a spare begins to stand in.
+    /// The store has accepted the launch as the owner. It says this again if a spare begins to stand in. Such a spare
+    /// also tells the launches that have not claimed, which one of release 0.7 ignores.
     Keeps {
         /// Whether it keeps a copy. Send no appends to a store that does not.
         is_holder: bool,
@@ -80,7 +81,7 @@ pub enum FromStore {
     /// The link's last message. A link that ends without one may be dialled again at once.
     Refused(LinkRefusal),
     /// The store misses the owner's beats, and the mesh has just answered it. So an owner that waits for
-    /// the mesh should ask again now, or a standby will take over.
+    /// the mesh should ask again now, or a standby will take over. From a spare that has had no beats, it asks for them.
     Missed,
     /// The answer to `AskCover`.
     Covered {

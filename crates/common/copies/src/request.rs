@@ -25,7 +25,7 @@ pub enum ToStore {
     },
     /// Bytes of one of the owner's own files. Each is answered with `Taken`.
     Append(FilePiece),
-    /// The owner's sign of life, for every store of the group. It has no answer.
+    /// The owner's sign of life, for each holder, and each spare that has said `Missed`. It has no answer.
     Beat {
         /// Its last write that the mesh has acked.
         acked: Option<Digest>,

@@ -178,7 +178,7 @@ pub enum News {
     },
     /// Such a standby claims the head of its next [`DiskOp::List`] once that ends, so its stores must first show that it
     /// may. With None it needs no such grounds.
-    Challenges(Option<crate::copies::Challenge>),
+    Challenges(Option<Challenge>),
     /// A recovery has left this owner with no claim. It lists the disk as a boot does, and then claims again.
     /// Until then any append may end as [`DiskReply::Damaged`].
     Recovered,
@@ -216,6 +216,29 @@ pub enum News {
     },
     /// The instance has ended, well or badly, and asks for nothing more.
     Ended,
+}
+
+/// A head that a standby with copies would claim, though nobody has told it to.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Challenge {
+    /// The head's.
+    pub epoch: u64,
+    /// Who goes first, if it lives.
+    pub incumbent: Incumbent,
+}
+
+/// The launch that has a better right to a volume than a standby.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Incumbent {
+    /// The head names it.
+    Owner,
+    /// It has fenced the owner, and is about to claim.
+    Fencer,
+    /// A recovery may have taken its claim, which it then makes again.
+    Renewer {
+        /// How long it has for that.
+        timeout: Duration,
+    },
 }
 
 /// The files that new writes will rest on.

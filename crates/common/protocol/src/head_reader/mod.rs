@@ -35,6 +35,8 @@ use trail::{TrailNews, VolumeTrail};
 
 /// A later answer than this is ignored.
 const GIVEN_UP_AFTER: Duration = Duration::from_secs(10);
+/// Anyone may have written the hint that a cell is drained, so it is followed only this often.
+const BETWEEN_DRAINS: Duration = Duration::from_secs(60);
 
 /// What was true of a volume at some moment after the ask with this ticket, and so after all earlier ones.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -66,8 +68,8 @@ pub enum StoreRefusal {
 
 #[derive(Default)]
 struct OpenRead {
-    /// The latest ask.
-    ticket: u64,
+    /// The latest ask. None if the read only finds out where the volume has gone.
+    ticket: Option<u64>,
     pace: RetryPace,
     /// The cells that have said that they lack a volume with a tombstone.
     unknown_in: BTreeSet<Route>,
@@ -75,7 +77,7 @@ struct OpenRead {
 
 struct SentRead {
     volume: VolumeId,
-    ticket: u64,
+    ticket: Option<u64>,
     cell: BelievedCell,
     at: Duration,
 }
@@ -89,6 +91,7 @@ struct CellQueue {
     /// The same volumes, for looking one up.
     queued: BTreeSet<VolumeId>,
     window: ReadWindow,
+    drained_at: Option<Duration>,
 }
 
 pub struct HeadReader {
@@ -182,7 +185,7 @@ impl HeadReader {
         if volume.manifest().signer_serial() >= self.store.identity().signer_serial {
             trail.take_manifest(volume);
         }
-        self.open.insert(volume.id(), OpenRead { ticket, ..OpenRead::default() });
+        self.open.insert(volume.id(), OpenRead { ticket: Some(ticket), ..OpenRead::default() });
         self.ask_current_cell(volume.id(), now);
         self.send(now);
     }
@@ -241,10 +244,31 @@ impl HeadReader {
                 let Ok(hint) = wire::ENVELOPE.decode(envelope.body) else { return };
                 let cells = self.cells.iter_mut().filter(|(it, _)| it.route == envelope.route);
                 cells.for_each(|(_, queue)| queue.session.take_hint(hint));
+                if hint.is_drained() {
+                    self.follow_drain(envelope.route, now);
+                }
             }
             _ => return,
         }
         self.send(now);
+    }
+
+    /// The cell may soon stop, and a store reads no head for minutes while its owner beats.
+    fn follow_drain(&mut self, route: Route, now: Duration) {
+        let mut is_due = false;
+        for (_, queue) in self.cells.iter_mut().filter(|(it, _)| it.route == route) {
+            if queue.drained_at.is_none_or(|at| at + BETWEEN_DRAINS <= now) {
+                (queue.drained_at, is_due) = (Some(now), true);
+            }
+        }
+        if !is_due {
+            return;
+        }
+        let left = self.trails.iter().filter(|it| it.1.is_a_volumes_in(route)).map(|it| *it.0);
+        for volume in Vec::from_iter(left.filter(|it| !self.open.contains_key(it))) {
+            self.open.insert(volume, OpenRead::default());
+            self.ask_current_cell(volume, now);
+        }
     }
 
     fn ask_current_cell(&mut self, volume: VolumeId, now: Duration) {
@@ -315,7 +339,7 @@ impl HeadReader {
                 }
                 // Each ask is answered once.
                 self.sent.retain(|_, it| it.volume != volume || it.ticket > ticket);
-                self.readings.push_back(HeadReading { volume, ticket, head });
+                self.readings.extend(ticket.map(|ticket| HeadReading { volume, ticket, head }));
             }
             TrailNews::Moved => self.ask_current_cell(volume, now),
             TrailNews::InTransit => {}
@@ -334,7 +358,7 @@ impl HeadReader {
             *last_serial
         };
         for (&cell, queue) in cells {
-            let CellQueue { session, hello_tag, due, queued, window } = queue;
+            let CellQueue { session, hello_tag, due, queued, window, .. } = queue;
             while due.pop_front_if(|it| !open.contains_key(it) && queued.remove(it)).is_some() {}
             let is_latest =
                 |read: &SentRead| open.get(&read.volume).is_some_and(|it| it.ticket == read.ticket);

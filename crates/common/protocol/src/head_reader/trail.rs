@@ -60,6 +60,10 @@ impl VolumeTrail {
         self.current.or_else(|| listed.iter().copied().find(|it| it.route == self.route))
     }
 
+    pub fn is_a_volumes_in(&self, route: Route) -> bool {
+        self.born_in.is_some() && self.route == route
+    }
+
     /// Whether it ends at a cell that the host no longer lists.
     pub fn is_cold(&self, listed: &[BelievedCell]) -> bool {
         listed.iter().all(|it| it.route != self.route)

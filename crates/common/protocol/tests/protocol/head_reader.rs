@@ -5,7 +5,7 @@ use std::time::Duration;
 use tallyguard_protocol::activation::{self, Activation, SignedActivation};
 use tallyguard_protocol::cell::{CellCertificate, CellRef};
 use tallyguard_protocol::copied_volume::CopiedVolume;
-use tallyguard_protocol::envelope::{Envelope, Kind};
+use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::event::Event;
 use tallyguard_protocol::frame::{Answer, BadFrame, SessionRoot};
 use tallyguard_protocol::handshake::{Initiator, Responder};
@@ -322,6 +322,26 @@ fn it_follows_a_move_there_and_back_and_takes_no_gap_for_a_new_volume() {
     }
     scene.put(0, VolumeState::Live(live(6, 2)));
     assert_eq!(scene.wait(), Some(ReadHead::Live(live(6, 2))));
+}
+
+#[test]
+fn it_follows_its_volumes_out_of_a_drained_cell_before_that_stops() {
+    let mut scene = Scene::new();
+    scene.cells.push(Cell::new(&scene.bed.paper_cell()));
+    let [first, second] = [0, 1].map(|at| scene.cells[at].reference);
+    scene.list(&[0, 1]);
+    scene.put(0, VolumeState::Live(live(4, 0)));
+    assert_eq!(scene.read(), Some(ReadHead::Live(live(4, 0))));
+
+    scene.put(0, VolumeState::Moved { to: second, moves: 1 });
+    scene.put(1, VolumeState::Live(live(5, 1)));
+    let hint = RoutingHint { term: RoutingHint::DRAINED, ..RoutingHint::default() };
+    let body = tallyguard_protocol::wire::ENVELOPE.encode(&hint);
+    let envelope = Envelope { kind: Kind::RoutingHint, route: first.route, tag: 0, body: &body };
+    scene.reader.receive(envelope, scene.now);
+    assert_eq!(scene.wait(), None, "nobody has asked for a reading");
+    scene.cells.remove(0);
+    assert_eq!(scene.read(), Some(ReadHead::Live(live(5, 1))));
 }
 
 #[test]

@@ -164,6 +164,8 @@ impl Replica {
     ) -> Result<(), LinkRefusal> {
         let is_idle_spare = self.is_idle_spare();
         let Some(caller) = self.launches.get_mut(&link) else { return Ok(()) };
+        // A manifest that pins another cell may be the only way to the head.
+        let can_wait = is_idle_spare && caller.manifest.cell() == self.manifests.latest().cell();
         let now = around.now;
         caller.heard_at = now;
         match (message, caller.claim) {
@@ -188,7 +190,7 @@ impl Replica {
                 }
             }
             (ToStore::Ask { head }, None) => {
-                let reading = self.heads.want_unless(is_idle_spare, &caller.manifest);
+                let reading = self.heads.want_unless(can_wait, &caller.manifest);
                 let look = self.looks.want();
                 caller.watch.iter_mut().for_each(|it| it.note_boot(now));
                 caller.question = Some(BootQuestion { head, reading, look, told: None });
@@ -200,7 +202,7 @@ impl Replica {
                 let named = self.heads.trusted().map(|it| (it.epoch, it.owner));
                 let is_named = named == Some((epoch, Some(caller.launch)));
                 let awaits =
-                    (!is_named).then(|| self.heads.want_unless(is_idle_spare, &caller.manifest));
+                    (!is_named).then(|| self.heads.want_unless(can_wait, &caller.manifest));
                 caller.claim = Some(StatedClaim { epoch, awaits, acked: None, told: None });
                 (caller.question, caller.watch, caller.knows_the_holder) = (None, None, true);
                 let launch = caller.launch;

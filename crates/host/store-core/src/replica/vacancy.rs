@@ -118,18 +118,18 @@ impl Replica {
     }
 
     pub(super) fn tell_standbys(&mut self, around: &mut Surroundings, wake: &mut NextWake) {
-        // They watch a spare only once they know that it matters.
-        if self.is_holder() {
+        let is_watched = self.launches.values().any(LinkedLaunch::watches);
+        // They watch a spare only once they know that it matters. Before its reading, that would cost another.
+        if self.is_holder() && !self.heads.is_asking() && !self.heads.is_ready_to_ask() {
             for (&link, caller) in self.launches.iter_mut().filter(|it| !it.1.knows_the_holder) {
                 caller.knows_the_holder = true;
                 around.send(link, FromStore::Keeps { is_holder: true });
+                if let (OwnerSigns::Heard(at), false) = (&mut self.signs, is_watched) {
+                    *at = around.now.max(*at);
+                }
             }
         }
-        let Some(head) =
-            self.heads.known.filter(|_| self.launches.values().any(LinkedLaunch::watches))
-        else {
-            return;
-        };
+        let Some(head) = self.heads.known.filter(|_| is_watched) else { return };
         let (before, now) = (self.signs, around.now);
         self.signs.advance(&mut self.heads, self.manifests.latest(), now, wake);
         if self.signs != before && matches!(self.signs, OwnerSigns::Answered { .. }) {

@@ -27,8 +27,8 @@ mod space;
 mod stand_ins;
 mod takeover_rule;
 
+pub use crate::disk::{Challenge, Incumbent};
 pub use core::CopiesCore;
 pub use disk::{CopiesDisk, StoreInbox, StoreNetwork};
 pub use links::{BlockTicket, CopiesOutput, LinkUse, StoreLinkId};
-pub use takeover_rule::{Challenge, Incumbent};
 pub use tallyguard_copies::{BEAT_INTERVAL, FromStore, LinkRefusal, ToStore};

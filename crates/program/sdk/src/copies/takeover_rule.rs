@@ -17,8 +17,8 @@
 
 use super::links::{CopiesOutput, GroupLinks, StoreLinkId, StoreSet};
 use super::search::HeadSearch;
+use crate::disk::{Challenge, Incumbent};
 use crate::instance::StoresWord;
-use std::time::Duration;
 use tallyguard_copies::{BEAT_INTERVAL, Shortfall, ToStore, Vacancy};
 use tallyguard_protocol::planted::Bug;
 
@@ -34,29 +34,6 @@ const ROLL_CALL_TICKS: u32 = 4;
 const START_TICKS: u32 = 3;
 /// Receipts of this age are asked for again, since the stores keep that head's files for only ten seconds.
 const STALE_TICKS: u32 = 24;
-
-/// A head that a standby with copies would claim, though nobody has told it to.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Challenge {
-    /// The head's.
-    pub epoch: u64,
-    /// Who goes first, if it lives.
-    pub incumbent: Incumbent,
-}
-
-/// The launch that has a better right to a volume than a standby.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Incumbent {
-    /// The head names it.
-    Owner,
-    /// It has fenced the owner, and is about to claim.
-    Fencer,
-    /// A recovery may have taken its claim, which it then makes again.
-    Renewer {
-        /// How long it has for that.
-        timeout: Duration,
-    },
-}
 
 #[derive(Default)]
 pub(super) struct TakeoverRule {
@@ -83,7 +60,8 @@ pub(super) struct TakeoverRule {
 /// Shows whether the standby's links work at the time when a store misses the owner. Idle links would not.
 struct RollCall {
     answered: StoreSet,
-    ticks: u32,
+    /// Since the first answer. A standby that is only busy gets them all late, and together.
+    ticks: Option<u32>,
 }
 
 struct Trial {
@@ -150,7 +128,10 @@ impl TakeoverRule {
 
     /// Any message shows that the link works.
     pub fn note_answer(&mut self, store: u8) {
-        self.roll_call.iter_mut().for_each(|it| it.answered.set(store, true));
+        if let Some(roll_call) = &mut self.roll_call {
+            roll_call.answered.set(store, true);
+            roll_call.ticks.get_or_insert(0);
+        }
     }
 
     pub fn hear(&mut self, store: u8, word: Vacancy, links: &mut GroupLinks) {
@@ -167,8 +148,8 @@ impl TakeoverRule {
     }
 
     fn call_the_roll(&mut self, answered: StoreSet, links: &mut GroupLinks) {
-        self.roll_call = Some(RollCall { answered, ticks: 0 });
-        self.ask(self.watched.without(answered), links);
+        self.roll_call = Some(RollCall { answered, ticks: None });
+        self.ask(self.watched, links);
     }
 
     fn those(&self, is_in: impl Fn(Vacancy) -> bool) -> StoreSet {
@@ -189,7 +170,7 @@ impl TakeoverRule {
     }
 
     fn note_any_lapse(&mut self, links: &GroupLinks) {
-        let is_late = |it: &RollCall| it.ticks >= LATE_TICKS && !it.is_answered(links);
+        let is_late = |it: &RollCall| it.ticks >= Some(LATE_TICKS) && !it.is_answered(links);
         if self.ticks >= START_TICKS && !self.is_in_touch(links)
             || self.roll_call.as_ref().is_some_and(is_late) && !Bug::NoStandbysRollCall.is_planted()
         {
@@ -216,10 +197,10 @@ impl TakeoverRule {
         self.undecided_ticks =
             if is_undecided { self.undecided_ticks.saturating_add(1) } else { 0 };
         if let Some(roll_call) = &mut self.roll_call {
-            roll_call.ticks = roll_call.ticks.saturating_add(1);
+            roll_call.ticks = roll_call.ticks.map(|ticks| ticks.saturating_add(1));
         }
         self.note_any_lapse(links);
-        self.roll_call.take_if(|it| it.ticks >= ROLL_CALL_TICKS && it.is_answered(links));
+        self.roll_call.take_if(|it| it.ticks >= Some(ROLL_CALL_TICKS) && it.is_answered(links));
         if is_undecided && self.roll_call.is_none() {
             self.call_the_roll(StoreSet::default(), links);
         }

@@ -2,7 +2,7 @@
 //!
 //! With copies it only says what it would claim. Its disk then holds back the listing, by the rule for takeovers.
 
-use crate::copies::{Challenge, Incumbent};
+use crate::disk::{Challenge, Incumbent};
 use std::time::Duration;
 use tallyguard_protocol::ids::OwnerId;
 use tallyguard_protocol::planted::Bug;
