@@ -30,3 +30,13 @@ The enclave cannot say that a dial has failed, so `run` looks each name up every
 
 The hosts of every group that it has been in, and of those that replaced them or that they replaced, since a dropped store must ask the latest homes before it deletes anything.
 Numeric addresses cost nothing, so it gets all of those, and an outdated plan then does no harm.
+
+## What it costs
+
+This is the CPU time of the `run` process, from `/proc`, in a debug build on a shared and busy machine. It was not compared with release 0.7.
+
+| Case | CPU |
+|---|---|
+| Until the boot, five runs | 7 to 12 ms |
+| The same beside 1,000 other launches' directories, each of whose locks it tries | 16 to 18 ms |
+| Ten idle seconds, one run | 2 ms |
