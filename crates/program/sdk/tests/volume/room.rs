@@ -370,17 +370,28 @@ fn deletions_that_each_free_much_need_no_room_for_a_last_one() {
     site.put("again", 10 * KIB).unwrap();
 }
 
-#[test]
-fn nor_do_they_where_each_follows_one_that_frees_nothing() {
+/// Each of its deletions has followed one that frees nothing.
+fn emptied_with(free: usize) -> SmallSite {
     let mut site = SmallSite::new(0, 100_000 * KIB);
     (0..9).for_each(|key| site.put(format!("{key}"), 100 * KIB).unwrap());
     site.rig.rest();
-    site.rig.capacity = Some(site.rig.disks[0].used() + 20 * KIB);
+    site.rig.capacity = Some(site.rig.disks[0].used() + free);
     site.close();
     for key in (0..9).flat_map(|key| ["absent".into(), key.to_string()]) {
         site.write(vec![(key.into(), None)]).unwrap();
     }
-    site.put("again", 10 * KIB).unwrap();
+    site
+}
+
+#[test]
+fn nor_do_they_where_each_follows_one_that_frees_nothing() {
+    emptied_with(20 * KIB).put("again", 10 * KIB).unwrap();
+}
+
+#[test]
+#[should_panic = "it stays full"]
+fn known_issue_an_emptied_volume_writes_again_with_three_free_blocks() {
+    emptied_with(14 * KIB).put("again", 10 * KIB).expect("it stays full");
 }
 
 #[test]
