@@ -53,12 +53,12 @@ impl Lateness {
 }
 
 impl Replica {
+    /// A spare says so sooner, even while it stands in. Its owners then let it go once the homes have the volume.
     fn is_slow(&self, around: &Surroundings) -> bool {
-        around.fitness.disk_fault(around.now).is_some()
-            || match self.is_holder() {
-                true => around.fitness.pace.is_slow(around.now),
-                false => around.fitness.pace.is_strained(around.now),
-            }
+        let (pace, now) = (&around.fitness.pace, around.now);
+        let is_spare = || !self.manifests.is_home(around.settings.machine);
+        around.fitness.disk_fault(now).is_some()
+            || pace.is_strained(now) && (pace.is_slow(now) || is_spare())
     }
 
     fn say_pace(&self, link: LinkNumber, is_slow: bool, around: &mut Surroundings) {
