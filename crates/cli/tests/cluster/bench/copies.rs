@@ -17,11 +17,17 @@ fn play(faults: &[&str]) -> Report {
 
 #[test]
 fn a_lost_hosts_programs_move_with_no_call_skipped_and_its_empty_disk_is_mended() {
-    let report = play(&[r#"at_s = 0.5, kind = "host-loss", hosts = 1, for_s = 3"#]);
-    assert_eq!(report.get("writes.skipped") + report.get("reads.skipped"), 0.0);
-    // On a crowded machine, other programs may have moved to that host.
-    assert!(report.get("takeovers.count") > 0.0 && report.get("copies.mend_s") >= 3.0);
-    assert!((1.0..report.get("writes.acked")).contains(&report.get("unharmed.acked")));
+    let loss = [r#"at_s = 0.5, kind = "host-loss", hosts = 1, for_s = 3"#];
+    // With no spare, the third copy can only be the returning host's.
+    let no_spares = with_faults(&loss).replace("hosts = 6", "hosts = 3\ncopies = 3");
+    let no_spares = Bench::new(&no_spares).passes(&[]);
+    assert!(no_spares.get("copies.mend_s") >= 3.0 && no_spares.get("copies.unmended") == 0.0);
+    for report in [play(&loss), no_spares] {
+        assert_eq!(report.get("writes.skipped") + report.get("reads.skipped"), 0.0);
+        // On a crowded machine, other programs may have moved to that host.
+        assert!(report.get("takeovers.count") > 0.0 && report.get("copies.mend_s") > 0.0);
+        assert!((1.0..report.get("writes.acked")).contains(&report.get("unharmed.acked")));
+    }
 }
 
 #[test]

@@ -99,8 +99,9 @@ fn no_write_fails_while_every_host_is_rebooted_and_a_disk_is_replaced() {
     assert_says(&operator.rest(), &["0 of 2 volumes"]);
     assert_a_unit_serves_the_ledger(&mut operator);
 
+    // A zone is down, and host-21 has no spare that could have stood in for it meanwhile.
     let printed = operator.shell(&format!(
-        "for host in host-2{{2,5}}; do ssh $host systemctl stop tallyguard-store; done
+        "for host in host-2{{4,2,5}}; do ssh $host systemctl stop tallyguard-store; done
         TALLYGUARD_TIMEOUT=1; {} 2>&1
         ssh host-21 systemctl is-active tallyguard-store",
         reboot.trim_end()
@@ -127,7 +128,8 @@ fn a_spare_stands_in_for_a_busy_volume_and_carries_its_writes() {
     load.progress(10);
     let outage = blocks(PAGE, "If a host stays down");
     let printed = operator.shell(&outage[0].replace("ledger", "busy"));
-    assert_says(&printed, &["has 3 copies in 3 zones", "it is down"]);
+    // On a crowded machine the other spares may stand in too.
+    assert_says(&printed, &["copies in 3 zones", "it is down"]);
     // With a second home down, only the spare's receipts make two zones.
     operator.shell("ssh $(homes busy | sed -n 2p) systemctl stop tallyguard-store");
     load.progress(50);

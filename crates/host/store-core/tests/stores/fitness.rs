@@ -215,3 +215,20 @@ fn no_spare_stands_in_for_a_disk_that_fails_briefly() {
     world.fleet.shelf(home).set_full(false);
     assert!(!world.mends((home + 3) % 6, 3 * PERIODS.stand_in));
 }
+
+#[test]
+fn a_spare_whose_disk_has_a_fault_declines_one_call_and_obeys_the_next() {
+    let mut world = World::new(6, 0);
+    let owner = world.filled();
+    let spare = (world.homes[0] + 3) % 6;
+    let link = owner.links[spare].unwrap();
+    world.fleet.shelf(spare).set_full(true);
+    assert_eq!(world.count(spare), Some(Shortfall::Unusable));
+    let warning =
+        FromStore::Counted { volume: world.volume, lacks: Some(Shortfall::Unusable), status: None };
+    for answer in [warning, FromStore::Keeps { is_holder: true }] {
+        world.send(spare, link, ToStore::Substitute);
+        world.wait(SECOND / 10);
+        assert_eq!(world.inbox(link).last(), Some(&answer));
+    }
+}

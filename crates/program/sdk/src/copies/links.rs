@@ -8,7 +8,7 @@ use std::io;
 use tallyguard_copies::{LinkRefusal, MAX_READ_BYTES, MAX_READS, ToStore};
 use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::group::ZoneIndex;
-use tallyguard_protocol::ids::{Digest, PublicKey, VolumeId};
+use tallyguard_protocol::ids::{Digest, Hash, PublicKey, VolumeId};
 use tallyguard_protocol::planted::Bug;
 
 /// The ticks between attempts to reach a store. A restarted one should soon count again.
@@ -145,6 +145,8 @@ enum LinkStage {
 pub(super) struct GroupLinks {
     pub volume: VolumeId,
     pub members: Vec<GroupMember>,
+    /// The launch's own, until a search has given its homes time to read the head.
+    pub unheard_group: Option<Hash>,
     /// The owner's last write that the mesh has acked. Each append and beat carries it.
     pub acked: Option<Digest>,
     /// The owner may beat between its pieces.
@@ -173,6 +175,7 @@ impl GroupLinks {
         let mut links = Self {
             volume: volume.id(),
             members,
+            unheard_group: Some(volume.group_id().hash),
             acked: None,
             is_fit: false,
             outputs: VecDeque::new(),

@@ -18,7 +18,7 @@ use crate::{Error, Refusal, Stall};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use tallyguard_copies::{ChangedZones, FromStore, LinkRefusal, Shortfall, ToStore};
-use tallyguard_layout::{Listed, counter_of};
+use tallyguard_layout::{Listed, Needs, counter_of};
 use tallyguard_protocol::group::{RecoveredHeadWord, ZoneIndex, vouching_pairs};
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::planted::Bug;
@@ -27,6 +27,7 @@ use tallyguard_protocol::planted::Bug;
 const MOST_ON_ONE_STORES_WORD: u64 = 64 << 20;
 /// Two seconds.
 const TICKS_FOR_A_SECOND_RECEIPT: u32 = 8;
+const TICKS_FOR_A_NEW_HOME: u32 = 6;
 
 pub(super) struct HeadSearch {
     head: Digest,
@@ -160,6 +161,11 @@ impl HeadSearch {
             self.fetch(files, links);
         }
         if let Some(needs) = files.whole().filter(|_| !self.is_held && self.may_end(links)) {
+            if self.awaits_a_new_home(needs, links) {
+                self.is_fetching = true;
+                return None;
+            }
+            links.unheard_group = None;
             let names = needs.files().map(|listed| listed.file).collect();
             if !self.is_recovered || Bug::OneZonesProofIsOnlyAVote.is_planted() {
                 return Some(DiskReply::Files(names));
@@ -171,6 +177,15 @@ impl HeadSearch {
         self.disputes.pause();
         let have_all_spoken = links.linked().without(self.those(|_| true)).is_empty();
         self.is_passed(links).filter(|_| have_all_spoken).map(DiskReply::Lacking)
+    }
+
+    /// A store answers only once it has read the head. One that first does so after the claim cannot tell its new
+    /// disk from a lost one, so a launch that moves the volume to another group waits for its homes, once.
+    fn awaits_a_new_home(&self, needs: &Needs, links: &GroupLinks) -> bool {
+        let groups = needs.inventory.group.zip(links.unheard_group);
+        groups.is_some_and(|(named, own)| named.hash != own)
+            && self.ticks_with_a_receipt < TICKS_FOR_A_NEW_HOME
+            && !links.those(|it| it.is_home).without(self.those(|_| true)).is_empty()
     }
 
     /// Whether enough stores have checked the head against their files, and found no later ack.

@@ -72,6 +72,26 @@ impl CopiesWorld {
 }
 
 #[test]
+fn a_drain_lets_the_new_home_read_the_head_before_the_claim_but_goes_on_without_a_dead_one() {
+    holds_on_six(&[], "", |world| {
+        world.serve_with(signed_for(1, &[0, 1, 2]))?;
+        world.volume = signed_for(2, &[3, 1, 2]);
+        // A store reads no head until it has made the volume's directory.
+        let ready_at = world.now + ms(800);
+        world.stores.stall_disk(3, ready_at);
+        let owner = world.launch(2, Purpose::Serve);
+        world.run_for(ms(800))?;
+        assert_eq!(world.claims(), 1, "the claim came before the new home's first reading");
+        world.run_until("the boot", ms(300), |world| world.programs[owner].has_booted)?;
+        world.write(owner)?;
+
+        (world.volume, world.plan.options.timeout) = (signed_for(3, &[3, 4, 2]), ms(1000));
+        world.stop_store(4, FOR_GOOD);
+        world.boot(2).and_then(|owner| world.write(owner))
+    });
+}
+
+#[test]
 fn a_newer_key_brings_no_drained_group_back() {
     holds_on_six(&[Bug::NewerKeyOutranksTheGroup], "ended None", |world| {
         for (number, hosts) in [(1, [0, 1, 2]), (2, [3, 1, 2]), (3, [3, 4, 2])] {

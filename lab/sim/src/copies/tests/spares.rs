@@ -74,6 +74,7 @@ fn nor_for_a_slow_disk_beside_which_a_zone_is_lost() {
         let [_, slow, lost] = world.homes();
         world.slow_down(slow);
         world.write_for(owner, ms(2000))?;
+        world.expect_spares(&[slow])?;
         // By itself, the spare would leave after a minute.
         let links = world.links.len();
         world.write_for(owner, ms(65_000))?;
