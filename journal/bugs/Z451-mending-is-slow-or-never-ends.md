@@ -1,15 +1,18 @@
-# A store never mends over a slow link, and a distant one mends slowly
+# A store never mended over a slow link, and a distant one mended slowly
 
-Status: open
+Status: fixed
 Found by: testers of the stores and of their limits
 
-**How it shows.** Behind 16 Mbit/s, a store had mended 2 of 16 small volumes after 90 s, though the link had carried 179 MB. A store 20 ms away mended
+**How it showed.** Behind 16 Mbit/s, a store had mended 2 of 16 small volumes after 90 s, though the link had carried 179 MB. A store 20 ms away mended
 at 22 MB a second, and writes stopped meanwhile when a near one died.
 
-**Cause.** Each of 16 fetches gets 2 s for a read that waits behind the others, and a late one ends them all. A fetch asks for one piece in each round
-trip.
+**Cause.** Each of 16 fetches got 2 s for a read that waited behind the others, and a late one ended them all. A fetch asked for one piece in each round
+trip, and synced it before it asked for the next.
 
-**The fix to try.** Give a read 2 s for each that is ahead of it on its link, and ask for several pieces at once. A deadline that any byte renews
-would let one hostile peer hold every turn.
+**Fix.** [Each link has a window of reads](../fetches-between-stores.md), and has stalled only if it answers none for 2 s. A volume fetches several files at once. A draft that was growing
+outlasts its link. The slow link now carries 27 MB for those 24, and the distant store mends at about 400 MB a second.
 
-**Test.** `known_issue_a_distant_store_fetches_many_pieces_in_a_round_trip`. None shows the slow link.
+**Tests.** In `fetching.rs`: `a_store_20_ms_away_mends_large_and_small_files_at_its_links_speed`, `a_distant_store_fetches_many_pieces_in_a_round_trip`,
+`a_slow_link_that_both_peers_share_carries_little_twice` and `a_large_file_passes_a_link_that_keeps_breaking`. Their clock is simulated.
+
+**Cost.** Each link may hold 24 MiB that is not yet on the disk. A mending store peaked at 144 MiB, where it had taken 29.

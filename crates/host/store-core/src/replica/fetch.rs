@@ -130,7 +130,8 @@ impl Replica {
         let bytes =
             || self.lacks().into_iter().map(FetchTarget::length).fold(0, u64::saturating_add);
         self.enlist(&mut fetch, RaceEntry::Any, around);
-        if !rank.can_wait && bytes() <= FEW_BYTES {
+        // The last round may have failed for want of room for several drafts.
+        if !rank.can_wait && !self.mending.is_stuck && bytes() <= FEW_BYTES {
             self.begin_race(&mut fetch, RaceEntry::WithSlack, around);
         }
         self.fetches.0.push(fetch);
