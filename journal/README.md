@@ -177,6 +177,8 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [The stores' addresses](stores-addresses.md) | How does a running launch hear that a store has moved, and whom does a store look up? |
 | | [A store's room](stores-room.md) | How does a store learn that room is free, and whose word lets it delete a copy? |
 | | [Hostile stores](hostile-stores.md) | How can each attack on copies be shown to have teeth, and what could a hostile host use up? |
+| | [Fetches between stores](fetches-between-stores.md) | How does a store mend at its best peer's speed, without fetching everything twice? |
+| | [Passes over a store's volumes](passes-over-volumes.md) | How does a store with 20,000 volumes go on answering? |
 | | [The scrub](scrub.md) | How often can a store hash its files? |
 | | [Large volumes in the benchmark](benchmark-large-volumes.md) | Why did the fleet run late when it cloned 100 MB? |
 | | [The benchmark's fleet](benchmark-fleet.md) | How do 40,000 volumes on one machine stay out of the figures? |

@@ -40,6 +40,8 @@ A wiped store mended one stopped volume from 20 ms away, three times each. The m
 | On tmpfs | 386, 412, 446 | 310, 270, 293 | 419 for each link |
 | Over 1 Gbit/s | 115, 114, 118 | 120, 119, 120 | 125 |
 | Onto a shared real disk, 8 files at once, and a sync of the list of checked segments for each | 200, 233, 254 | 162, 238, 196 | `dd` with a sync for each 8 MiB: 208, 612, 439 |
-RESULTS
+| The same with 14 files, and shared syncs of that list, in a development build at a load of 100 | 227, 174, 260 | 216, 187, 253 | `dd`: 179, 307, 442 |
+
+Others were using that disk, so its rows show neither what it allows, nor any gain from the last change.
 
 The store takes about 2.4 s of CPU for each GB, which is one core at 400 MB a second. Decrypting and hashing are on its one thread for sockets, so that may be the next limit.

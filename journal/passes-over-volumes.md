@@ -32,4 +32,13 @@ With 20,000 volumes a count waited up to 3.2 s for that.
 
 Six real stores kept them on tmpfs. One program wrote fifty times a second, and `volume copies` asked all stores five times a second. The machine's 32 cores had a load of 50 to 135 from other work, so these times are upper bounds.
 
-RESULTS
+| Event | Run | Done after | Longest write | Longest count | Failed |
+|---|---|---|---|---|---|
+| None, for 16 s | 1, 2 | | 16 ms, 246 | 37 ms, 276 | None |
+| A running store loses its 10,000 copies | 1, 2 | 11 s, 20 | 196 ms, 242 | 231 ms, 258 | None |
+| A zone is killed, and four stores come to hold all 20,000 | 1, 2 | 46 s, 46, of which 30 are the wait for a silent home | 178 ms, 282 | 1.3 s, 1.2 | None |
+
+The first run was a release build. Its 11 s are from the files' times, since the script waited for one log too many. The second was a development build, and its 20 s include the age of the metrics.
+A count waits up to a second for a copy that is mending. A store took at most 365 MiB.
+
+A restarted store counted all 20,000 as whole after 46 s, at a load of 135. We did not find out how much of that is the limit of sixteen openings.
