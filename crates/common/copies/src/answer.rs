@@ -18,7 +18,8 @@ pub enum FromStore {
         /// In answer to `Ask`: the last log, up to that record. An empty volume has none.
         log: Option<Listed>,
     },
-    /// The store cannot give a receipt for the head that it was asked about, or not yet.
+    /// The store cannot give a receipt for the head that it was asked about, or not yet. To an owner, it says that
+    /// this record has waited long for the disk, which a launch of release 0.7 ignores.
     Lacks {
         /// That head.
         digest: Digest,
@@ -67,7 +68,8 @@ pub enum FromStore {
     },
     /// Those of the offered volumes that the store wants introduced.
     Unknown(Vec<VolumeId>),
-    /// The answer to `Count`.
+    /// The answer to `Count`. An owner gets it unasked, with `Unusable` when the store's disk turns slow, and with
+    /// nothing lacking when that ends. A launch of release 0.7 ignores that.
     Counted {
         /// The volume.
         volume: VolumeId,
