@@ -163,6 +163,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Who says which group a volume has](who-owns-the-group.md) | How do the tools, the stores and old manifests come to agree on it? |
 | | [A group never goes back](group-order.md) | Which of two signed groups is the later, when keys change too? |
 | | [When a store counts](store-fitness.md) | How does a store know that it could give the next receipt, and which files has it hashed? |
+| | [Calling spares](calling-spares.md) | How can a second fault delay no write, when copies must not feed an overload? |
 | | [Stores and revoked hosts](stores-and-revocations.md) | How do stores learn of a revocation, and how is a thief's receipt made worthless without telling programs? |
 | | [One survey](one-survey.md) | What do counts, drains and stops rest on, if not one directory's register? |
 | | [When a volume has healed](when-a-volume-has-healed.md) | How can a tool know that a lost disk's receipts are void? |
