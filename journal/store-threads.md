@@ -61,6 +61,34 @@ In a profile of the busy group, switching threads is 17% of the stores' time and
 Two tests run a whole store on a disk that stalls. With every thread for the disk tied up, it still takes links, hears beats and calls an epoch vacant. That test fails if the eighth thread may leave too.
 The other found that [one volume could take all the readers](bugs/Z322-a-stalled-volume-took-all-of-a-stores-readers.md).
 
+## The aim of 500 µs a write, which was missed
+
+These are the three stores' CPU-µs for one write of `three-copies.toml`, at scale 0.012 with real stores. Each build ran three times in turn, on a quiet machine of 32 cores.
+
+| Build | CPU-µs a write | Wake-ups |
+|---|---|---|
+| Release 0.7 | 744, 801, 690 | 17.1, 17.3, 17.1 |
+| Only holders get beats, with this release's other changes | 703, 699, 693 | 15.9, 16.0, 15.9 |
+| And a thread keeps its job while it reads up to four more links | 694, 711, 741 | 15.8, 15.9, 15.9 |
+
+The last change took a quarter off the pools' 0.1 cores, and nothing off the whole. It was not kept.
+
 ## What is left
 
-Beats are nearly half of a store's messages, and each wakes it. Half of them go to spares, which need them only to vote on a vacancy.
+This is a profile from before the beats were halved, on a busy machine.
+
+| Part | Share |
+|---|---|
+| `fdatasync`, with its three sleeps | 35% |
+| The store's own code and libraries. No function has 3%, and the whole core has 10. | 31% |
+| Waiting for a packet, and waking | 14% |
+| Sending and receiving | 8% |
+| Writing and opening | 5% |
+
+Switching threads is 28% of the time, spread over those rows. So the cost follows the wake-ups, and twelve of the sixteen are fixed: a packet and three sleeps in each of three stores.
+
+- One of those sleeps writes the inode, which ext4 does only if it has no journal, as on these machines. A file system with a journal should save about a tenth. That was not measured in a store.
+- The remaining beats are 1.2 wake-ups a write. An owner could send a beat early, in an append's packet, for perhaps 35 µs. It would need a clock for its beats beside its ticks. Not built.
+- To keep each log open, and look its name up without opening it, could save 3%, for one more descriptor a volume. Not built.
+
+All three together would leave about 580.

@@ -378,7 +378,7 @@ impl GroupLinks {
         let queue = &mut self.members[usize::from(link.store)].slot_mut(link.purpose).appends;
         let result = change(queue);
         let owner = OwnerWord { acked: self.acked, is_fit: self.is_fit };
-        while let Some(message) = queue.next_to_send(link.purpose, owner) {
+        while let Some(message) = queue.next_to_send(link.purpose == LinkUse::Main, owner) {
             self.outputs.push_back(CopiesOutput::Send(link, message));
         }
         result

@@ -4,7 +4,6 @@
 //! beat never waits behind a sync. The window can take many seconds to cross a slow or crowded network, so on the
 //! main link its pieces are small and have beats between them. See `journal/moving-work.md`.
 
-use super::links::LinkUse;
 use crate::disk::FileName;
 use std::collections::VecDeque;
 use tallyguard_copies::{Completes, FilePiece, MAX_PIECE, MAX_UNTAKEN, SMALL_PIECE, ToStore};
@@ -58,14 +57,15 @@ impl SendQueue {
         self.unsent.push_back(piece);
     }
 
-    pub fn next_to_send(&mut self, purpose: LinkUse, owner: OwnerWord) -> Option<ToStore> {
+    /// Only a main link has beats.
+    pub fn next_to_send(&mut self, has_beats: bool, owner: OwnerWord) -> Option<ToStore> {
         if self.unsent.is_empty() || self.untaken_weight >= WINDOW.get() {
             return None;
         }
         if self.untaken.is_empty() {
             self.since_beat = 0;
         }
-        if purpose == LinkUse::Main && self.since_beat as usize >= SMALL_PIECE.get() {
+        if has_beats && self.since_beat as usize >= SMALL_PIECE.get() {
             // An unfit owner sends little ahead, or its beats would wait behind that once it is fit again.
             return owner.is_fit.then(|| {
                 self.since_beat = 0;
@@ -73,7 +73,7 @@ impl SendQueue {
             });
         }
         let is_quick = self.pace.iter().any(|&taken| taken as usize >= LARGE_PIECE.get() / 2);
-        let size = if purpose == LinkUse::Bulk && is_quick { LARGE_PIECE } else { SMALL_PIECE };
+        let size = if !has_beats && is_quick { LARGE_PIECE } else { SMALL_PIECE };
         let piece = self.cut(size.get())?;
         let (end, weight) = (piece.offset + piece.bytes.len() as u64, weight_of(&piece));
         self.untaken.push_back(UntakenPiece {
@@ -141,6 +141,8 @@ mod tests {
     use crate::disk::FileKind;
 
     const FILE: FileName = FileName { counter: 1, kind: FileKind::Log };
+    const MAIN: bool = true;
+    const BULK: bool = false;
     const FIT: OwnerWord = OwnerWord { acked: None, is_fit: true };
 
     fn queue_of(length: usize, completes: Completes) -> SendQueue {
@@ -149,8 +151,8 @@ mod tests {
         queue
     }
 
-    fn sent(queue: &mut SendQueue, purpose: LinkUse, owner: OwnerWord) -> Vec<ToStore> {
-        std::iter::from_fn(|| queue.next_to_send(purpose, owner)).collect()
+    fn sent(queue: &mut SendQueue, has_beats: bool, owner: OwnerWord) -> Vec<ToStore> {
+        std::iter::from_fn(|| queue.next_to_send(has_beats, owner)).collect()
     }
 
     fn pieces(messages: &[ToStore]) -> impl Iterator<Item = &FilePiece> {
@@ -165,7 +167,7 @@ mod tests {
     fn a_long_record_goes_whole_in_small_pieces_with_a_beat_after_each() {
         let (length, completes) = (5_000_000, Completes::State(Digest([7; 32])));
         let (mut queue, mut all) = (queue_of(length, completes), Vec::new());
-        while let messages @ [_, ..] = &sent(&mut queue, LinkUse::Main, FIT)[..] {
+        while let messages @ [_, ..] = &sent(&mut queue, MAIN, FIT)[..] {
             assert!(
                 messages.iter().skip(1).step_by(2).all(|it| matches!(it, ToStore::Beat { .. }))
             );
@@ -183,15 +185,15 @@ mod tests {
     #[test]
     fn an_unfit_owner_sends_no_beat_and_only_one_piece_ahead() {
         let mut queue = queue_of(1 << 20, Completes::Nothing);
-        let unfit = sent(&mut queue, LinkUse::Main, OwnerWord { is_fit: false, ..FIT });
+        let unfit = sent(&mut queue, MAIN, OwnerWord { is_fit: false, ..FIT });
         assert!(matches!(unfit[..], [ToStore::Append(_)]));
-        assert_eq!(queue.next_to_send(LinkUse::Main, FIT), Some(ToStore::Beat { acked: None }));
+        assert_eq!(queue.next_to_send(MAIN, FIT), Some(ToStore::Beat { acked: None }));
     }
 
     #[test]
     fn no_append_ends_on_a_piece_that_promises_more() {
         for length in [16 << 10, 512 << 10] {
-            let messages = sent(&mut queue_of(length, Completes::Nothing), LinkUse::Bulk, FIT);
+            let messages = sent(&mut queue_of(length, Completes::Nothing), BULK, FIT);
             assert!(!pieces(&messages).last().unwrap().has_more_behind());
         }
     }
@@ -201,7 +203,7 @@ mod tests {
         let mut queue = queue_of(16 << 20, Completes::Nothing);
         let mut longest_after = |ticks| {
             (0..ticks).for_each(|_| queue.tick());
-            let messages = sent(&mut queue, LinkUse::Bulk, FIT);
+            let messages = sent(&mut queue, BULK, FIT);
             assert_eq!(pieces(&messages).count(), messages.len());
             take(&mut queue, &messages);
             pieces(&messages).map(|it| it.bytes.len()).max().unwrap()
