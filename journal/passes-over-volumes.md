@@ -41,4 +41,5 @@ Six real stores kept them on tmpfs. One program wrote fifty times a second, and 
 The first run was a release build. Its 11 s are from the files' times, since the script waited for one log too many. The second was a development build, and its 20 s include the age of the metrics.
 A count waits up to a second for a copy that is mending. A store took at most 365 MiB.
 
-A restarted store counted all 20,000 as whole after 46 s, at a load of 135. We did not find out how much of that is the limit of sixteen openings.
+A restarted store counted all 20,000 as whole after 46 and 58 s, at loads of 135 and 150. In a group of three with no other callers it took 12 s: 3 for the labels, 1 for the
+directories, and 8 in which it read 3,000 heads a second. We did not find out which of those grew in the slower runs.

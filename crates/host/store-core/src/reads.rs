@@ -64,7 +64,7 @@ struct ReadLink {
     /// The streams that have more to ask for, and are not paused.
     line: BTreeSet<(ReadRank, u64)>,
     /// With those of closed streams, which the peer still counts.
-    sent: BTreeMap<u64, OpenRead>,
+    sent: BTreeMap<u64, UnansweredRead>,
     sent_bytes: usize,
     /// What its streams have brought that is not yet on the disk.
     held: usize,
@@ -90,7 +90,7 @@ struct ReadStream {
 }
 
 #[derive(Debug)]
-struct OpenRead {
+struct UnansweredRead {
     stream: u64,
     offset: u64,
     length: usize,
@@ -128,14 +128,14 @@ impl ReadLink {
         if stream.unasked.is_empty() {
             self.line.pop_first();
         }
-        self.sent.insert(id, OpenRead { stream: number, offset, length, at: now });
+        self.sent.insert(id, UnansweredRead { stream: number, offset, length, at: now });
         self.sent_bytes += length;
         self.owes_since.get_or_insert(now);
         let (volume, file) = (stream.volume, stream.file?);
         Some(ToStore::Read { id, volume, file, offset, length: length as u32 })
     }
 
-    fn time(&mut self, read: &OpenRead, now: Duration) {
+    fn time(&mut self, read: &UnansweredRead, now: Duration) {
         let took = now - read.at;
         self.usual = if self.usual.is_zero() { took } else { (3 * self.usual + took) / 4 };
         self.quickest = self.quickest.min(took);
