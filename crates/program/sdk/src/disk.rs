@@ -178,7 +178,7 @@ pub enum News {
     },
     /// Such a standby claims the head of its next [`DiskOp::List`] once that ends, so its stores must first show that it
     /// may. With None it needs no such grounds.
-    Challenges(Option<Challenge>),
+    Challenges(Option<ContestedHead>),
     /// A recovery has left this owner with no claim. It lists the disk as a boot does, and then claims again.
     /// Until then any append may end as [`DiskReply::Damaged`].
     Recovered,
@@ -220,7 +220,7 @@ pub enum News {
 
 /// A head that a standby with copies would claim, though nobody has told it to.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Challenge {
+pub struct ContestedHead {
     /// The head's.
     pub epoch: u64,
     /// Who goes first, if it lives.

@@ -27,7 +27,7 @@ mod space;
 mod stand_ins;
 mod takeover_rule;
 
-pub use crate::disk::{Challenge, Incumbent};
+pub use crate::disk::{ContestedHead, Incumbent};
 pub use core::CopiesCore;
 pub use disk::{CopiesDisk, StoreInbox, StoreNetwork};
 pub use links::{BlockTicket, CopiesOutput, LinkUse, StoreLinkId};

@@ -252,10 +252,9 @@ impl HeadSearch {
     fn is_passed(&self, links: &GroupLinks) -> Option<Error> {
         let may_get_a_second =
             self.has_a_receipt() && self.ticks_with_a_receipt < TICKS_FOR_A_SECOND_RECEIPT;
-        let is_passed = !self.lacking(Shortfall::Passed).is_empty()
-            && self.fetches.is_empty()
-            && !may_get_a_second
-            && !(self.is_held && self.may_end(links));
+        let may_yet_end = may_get_a_second || self.is_held && self.may_end(links);
+        let is_passed =
+            !self.lacking(Shortfall::Passed).is_empty() && self.fetches.is_empty() && !may_yet_end;
         is_passed.then_some(Error::Unavailable(Stall::Contested))
     }
 

@@ -17,7 +17,7 @@
 
 use super::links::{CopiesOutput, GroupLinks, StoreLinkId, StoreSet};
 use super::search::HeadSearch;
-use crate::disk::{Challenge, Incumbent};
+use crate::disk::{ContestedHead, Incumbent};
 use crate::instance::StoresWord;
 use tallyguard_copies::{BEAT_INTERVAL, Shortfall, ToStore, Vacancy};
 use tallyguard_protocol::planted::Bug;
@@ -50,7 +50,7 @@ pub(super) struct TakeoverRule {
     told: Option<u64>,
     /// For this long, some stores have missed the owner and that has led to nothing.
     undecided_ticks: u32,
-    roll_call: Option<RollCall>,
+    roll_call: Option<StoresRollCall>,
     /// For this many more ticks, the owner may only have suffered the standby's own fault.
     wary_ticks: u32,
     trial: Option<Trial>,
@@ -58,14 +58,14 @@ pub(super) struct TakeoverRule {
 }
 
 /// Shows whether the standby's links work at the time when a store misses the owner. Idle links would not.
-struct RollCall {
+struct StoresRollCall {
     answered: StoreSet,
     /// Since the first answer. A standby that is only busy gets them all late, and together.
     ticks: Option<u32>,
 }
 
 struct Trial {
-    challenge: Challenge,
+    challenge: ContestedHead,
     /// Since the standby could have claimed, and since it has had its receipts.
     ticks: u32,
     receipts_age: u32,
@@ -79,10 +79,10 @@ impl TakeoverRule {
     }
 
     /// None if the standby seeks no claim, or needs no grounds for it.
-    pub fn challenge(&mut self, challenge: Option<Challenge>, links: &mut GroupLinks) {
+    pub fn challenge(&mut self, challenge: Option<ContestedHead>, links: &mut GroupLinks) {
         self.trial =
             challenge.map(|it| Trial { challenge: it, ticks: 0, receipts_age: 0, is_over: false });
-        if let Some(Challenge { epoch, .. }) = challenge.filter(|it| it.epoch != self.epoch) {
+        if let Some(ContestedHead { epoch, .. }) = challenge.filter(|it| it.epoch != self.epoch) {
             self.watch(epoch, links);
         }
     }
@@ -148,7 +148,7 @@ impl TakeoverRule {
     }
 
     fn call_the_roll(&mut self, answered: StoreSet, links: &mut GroupLinks) {
-        self.roll_call = Some(RollCall { answered, ticks: None });
+        self.roll_call = Some(StoresRollCall { answered, ticks: None });
         self.ask(self.watched, links);
     }
 
@@ -170,7 +170,7 @@ impl TakeoverRule {
     }
 
     fn note_any_lapse(&mut self, links: &GroupLinks) {
-        let is_late = |it: &RollCall| it.ticks >= Some(LATE_TICKS) && !it.is_answered(links);
+        let is_late = |it: &StoresRollCall| it.ticks >= Some(LATE_TICKS) && !it.is_answered(links);
         if self.ticks >= START_TICKS && !self.is_in_touch(links)
             || self.roll_call.as_ref().is_some_and(is_late) && !Bug::NoStandbysRollCall.is_planted()
         {
@@ -216,7 +216,7 @@ impl TakeoverRule {
 
     fn continue_the_trial(&mut self, search: &HeadSearch, links: &GroupLinks) -> bool {
         let Some(trial) = self.trial.as_ref().filter(|it| !it.is_over) else { return false };
-        let Challenge { epoch, incumbent } = trial.challenge;
+        let ContestedHead { epoch, incumbent } = trial.challenge;
         let (has_grounds, has_receipts) =
             (self.length_of_trial(trial.challenge, search, links).is_some(), search.may_end(links));
         let is_replaced = has_receipts && links.span_two_zones(self.those(|it| it.epoch > epoch));
@@ -241,7 +241,7 @@ impl TakeoverRule {
     /// In ticks. None if the standby has no grounds to claim.
     fn length_of_trial(
         &self,
-        Challenge { epoch, incumbent }: Challenge,
+        ContestedHead { epoch, incumbent }: ContestedHead,
         search: &HeadSearch,
         links: &GroupLinks,
     ) -> Option<u32> {
@@ -278,7 +278,7 @@ impl TakeoverRule {
     }
 }
 
-impl RollCall {
+impl StoresRollCall {
     fn is_answered(&self, links: &GroupLinks) -> bool {
         holders_span_two_zones(self.answered, links)
     }

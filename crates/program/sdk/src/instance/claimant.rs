@@ -22,7 +22,7 @@ use super::channel::{Heard, MeshChannel, too_low};
 use super::standby::StandbyRole;
 use super::takeover::{FenceGrounds, Takeover};
 use super::{Launch, Outputs, Purpose};
-use crate::disk::{Challenge, News};
+use crate::disk::{ContestedHead, News};
 use crate::{Code, Error, Stall, StandbyState, TICK};
 use tallyguard_layout::Witness;
 use tallyguard_protocol::record::{Command, Record};
@@ -86,7 +86,7 @@ pub(crate) struct Claimant {
     lacked: Option<Record>,
     /// The epoch at which it has become dormant, until the disk has been told.
     untold_dormancy: Option<u64>,
-    told_challenge: Option<Challenge>,
+    told_challenge: Option<ContestedHead>,
 }
 
 impl Claimant {

@@ -2,7 +2,7 @@
 //!
 //! With copies it only says what it would claim. Its disk then holds back the listing, by the rule for takeovers.
 
-use crate::disk::{Challenge, Incumbent};
+use crate::disk::{ContestedHead, Incumbent};
 use std::time::Duration;
 use tallyguard_protocol::ids::OwnerId;
 use tallyguard_protocol::planted::Bug;
@@ -92,14 +92,14 @@ impl StandbyRole {
         self.is_promoted_for(head) || self.has_a_later_group || Bug::StandbyFences.is_planted()
     }
 
-    pub fn challenge(&self, head: &Record, timeout: Duration) -> Option<Challenge> {
+    pub fn challenge(&self, head: &Record, timeout: Duration) -> Option<ContestedHead> {
         let incumbent = match head.owner {
             Some(_) => Incumbent::Owner,
             None if self.owned == Some((head.epoch, head.moves)) => Incumbent::Fencer,
             None => Incumbent::Renewer { timeout },
         };
         let needs_grounds = self.has_copies && head.epoch > 0 && !self.is_promoted_for(head);
-        needs_grounds.then_some(Challenge { epoch: head.epoch, incumbent })
+        needs_grounds.then_some(ContestedHead { epoch: head.epoch, incumbent })
     }
 
     fn is_promoted_for(&self, head: &Record) -> bool {

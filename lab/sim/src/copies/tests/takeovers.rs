@@ -377,7 +377,7 @@ fn play_under_load(seed: u64) -> Checked {
         ..well(rng)
     };
     run_with(seed, plan, |world| {
-        let is_mixed = seed % 3 > 0;
+        let is_mixed = !seed.is_multiple_of(3);
         world.old.programs = std::array::from_fn(|_| is_mixed && world.rng.chance(0.4));
         world.old.stores = std::array::from_fn(|_| is_mixed && world.rng.chance(0.4));
         world.start_traffic(FOR_GOOD);
