@@ -66,6 +66,27 @@ watch it. No message is new.
 The simulator's load found a second trap. A spare that had once been watched went on calling the epoch vacant, and standbys asked for receipts every 6 s
 for ever. A standby now ignores the word of a store that has said that it keeps no copy.
 
+The benchmark found a third. A standby whose own messages were only queued took its roll call for late, and the last takeover of 400 took 4.9 s. The roll
+call is now timed from its first answer, and in the next run none of the 400 held a trial. The first run did not record its causes, so that is inferred.
+
+## What it gains
+
+This is `zone-loss.toml` at a scale of 0.012, which has 160 takeovers, with the zone down for 10 s. The machine was shared and very busy, so these are
+counts, from one run each. Readings are the nodes' `tallyguard_served_total`, which counts a hedged request twice. The owners had been idle for 40 s, so
+that only the volumes which moved called spares.
+
+| | Release 0.7 | Now |
+|---|---|---|
+| Readings served for each takeover | 21.2 | 8.5 |
+| Claims served for each, which shows the share of hedges | 1.19 | 1.16 |
+| Readings for each when its new owner then calls two spares | None within 30 s | 2.5, or 4.3 before a spare waited for its reading to say `Keeps` |
+| The last takeover | 1.19 s | 1.13 s |
+| Beats a second for each volume, with all stores up | 24, by its code | 12 |
+
+So a takeover asks for about 7.3 readings: two homes' at the miss, the standby's, two for its receipts and two for its claim. A test in the simulator
+holds it to eight. With 250 writes a second for each hundred volumes and an earlier build, all readings of the outage came to 21 for each takeover in both
+releases. Every busy volume now calls its spares, which took the saving, and those spares get beats too.
+
 ## What is left
 
 - An idle owner of 0.7 writes no empty records. A partition that leaves it only a stand-in lets a new standby replace it. Upgrade a volume's units together.
