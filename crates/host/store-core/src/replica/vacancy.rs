@@ -6,7 +6,6 @@
 
 use super::Replica;
 use super::heads::{FreshReading, HeadWatch};
-use super::launches::LinkedLaunch;
 use crate::surroundings::Surroundings;
 use crate::wake::NextWake;
 use std::sync::Arc;
@@ -118,7 +117,7 @@ impl Replica {
     }
 
     pub(super) fn tell_standbys(&mut self, around: &mut Surroundings, wake: &mut NextWake) {
-        let is_watched = self.launches.values().any(LinkedLaunch::watches);
+        let is_watched = self.launches.values().any(|it| it.watches());
         // They watch a spare only once they know that it matters. Before its reading, that would cost another.
         if self.is_holder() && !self.heads.is_asking() && !self.heads.is_ready_to_ask() {
             for (&link, caller) in self.launches.iter_mut().filter(|it| !it.1.knows_the_holder) {
