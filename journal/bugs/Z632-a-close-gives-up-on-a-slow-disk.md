@@ -15,3 +15,6 @@ A sample still exits with 0 if its close waited for the mesh. That happens only 
 **Tests.** `a_close_waits_for_as_long_as_its_reading_of_the_files_gets_further`, `a_close_that_could_not_read_the_files_fails_the_program`, `a_boots_sync_reports_each_piece_that_it_has_read_back`
 
 **Cost.** A close on a slow disk takes as long as the read. A sample whose disk has stalled exits with 3, where it exited with 0.
+
+**What failed.** In its tester's case the close now takes 61 s, and heals the volume. It reads 30 MB at 1 MB a second, and then the checkpoint that replaces them. The tester's script waits only
+60 s, so a copy that waits longer was run. Reading the newest files first did not bring the close under 60 s, and was undone.

@@ -84,8 +84,7 @@ impl NeededFiles {
             let held = needed.held.as_ref().filter(|_| is_due)?;
             Some(Rereading(needed.name, held.file.clone(), held.synced.content()))
         };
-        // The first damage ends the reading, and the newest files have been read least often.
-        self.files.iter_mut().rev().filter_map(rereading).collect()
+        self.files.iter_mut().filter_map(rereading).collect()
     }
 
     /// Takes `copy` in place of the inherited file that had its name.
