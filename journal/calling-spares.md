@@ -31,7 +31,11 @@ Both words are messages that a program of 0.7 ignores. Beside stores of 0.7, the
 
 ## Measured
 
-Three of 60 modelled disks were slower by 200 to 500 ms, at 12,000 writes a second. These are the waits of unharmed programs, in ms, from one run each on a crowded machine.
+[The manual](../docs/understand/performance.md#with-three-copies) has three runs of each case on a machine that ran nothing else. Both orders and a hot volume met the target, with a longest wait of 19 to 40 ms.
+Two homes of a group that turn slow at the same instant did not: the p99.999 was 70, 72 and 80 ms. The long waits came at that instant, since the first writes wait 50 ms for a store's word.
+`bad-disks.toml`, cut to 30 s, had a p99.999 of 38, 68 and 39 ms, so one run missed its 50. That machine's host withheld 290, 196 and 154 s from the three sets.
+
+The rest is from earlier runs. Three of 60 modelled disks were slower by 200 to 500 ms, at 12,000 writes a second. These are the waits of unharmed programs, in ms, from one run each on a crowded machine.
 
 | Case | p99.9 | p99.999 | Longest | `fleet_late_p99_ms` |
 |---|---|---|---|---|
