@@ -215,5 +215,10 @@ A few machines come first, to try the method and to measure what a group of six 
 
 So a program has no store on its own machine, and a store's agent is a network hop away. Both make the waits a little longer than on real hosts.
 
-On thirteen machines, six groups cost 2.5 cores beside the programs and 1.9 on each zone's machine, with the network's tunnel. So the full size needs 48 fleet machines of 8 cores with seven groups each, and 144 of 4 cores for their stores.
-Six of 8 cores run the cell and 36 of 3 the gateways, which makes 234 machines and 1,116 cores. A first full run, while the changes are half done, asks what limits them. A second compares the result with release 0.7.
+On thirteen machines, six groups cost 2.5 cores beside the programs and 1.9 on each zone's machine, with the network's tunnel. So we first took 234 machines: 48 fleet machines with seven groups each, and 144 for their stores.
+
+**That was too few.** We had counted cores, but each machine's tunnel has one thread. It used 0.8 to 1.0 of a core on the fleet's machines, a tenth of which resent over 4,000 packets a second, and the stores' disks were 70 to 90% busy.
+Release 0.7's p99 was 2.2 s before any fault. 65 of its writes took over 30 s, and so count as failed, but none was lost and every volume booted. Half of the writes, on 39ce6c5f, were little better, since 920,000 beats a second remained.
+A zone's home and spare also shared a machine there, so the spare could not answer for a starved home.
+
+So the full size needs twice the machines: 112 of 4 cores with three groups each, and 336 of 3 cores with six stores each, which gives each host of a group its own. Six of 8 cores run the cell and 36 of 3 the gateways. That makes 490 machines and 1,612 cores.
