@@ -222,3 +222,28 @@ Release 0.7's p99 was 2.2 s before any fault. 65 of its writes took over 30 s, a
 A zone's home and spare also shared a machine there, so the spare could not answer for a starved home.
 
 So the full size needs twice the machines: 112 of 4 cores with three groups each, and 336 of 3 cores with six stores each, which gives each host of a group its own. Six of 8 cores run the cell and 36 of 3 the gateways. That makes 490 machines and 1,612 cores.
+
+### The result
+
+Release 0.7's product, with only the benchmark's changes, and 04350200 ran in turn on those machines, as release builds with `--breakdown`. Each run had a new cell, and each pair a new seed.
+All had 40,000 programs, 80,000 standbys, 1,998 stores on real disks and 400,000 writes a second. The zone's stores, two voters and twelve gateways were frozen together. Its stores came back empty, and the rest never did.
+`zone-loss.toml` was cut to 25 s, with the zone away for 15.
+
+**No write failed or was lost, no live owner was fenced, and every volume booted at the end** on restarted stores. The fleet was 3.6 to 4.2 ms late at the p99. The host withheld 0.1 of a core from the median store machine, and 1.4 to 2.4 from the worst.
+
+| Workload | Build | Unharmed writes: p50, p99, p99.9, p99.999 and longest, ms | Takeovers: half, 90% and the last, s | Reads and claims for each | Beats a second | Three copies, s |
+|---|---|---|---|---|---|---|
+| A lost zone | 0.7 | 15, 103, 176, 406, 504 | 2.1, 2.4, 2.7 | 32, 4.0 | 931,000 | 20 |
+| | Now | 18, 98, 183, 354, 472 | 1.7, 2.0, 2.3 | 20, 3.9 | 719,000 | 6.0 |
+| The same again | 0.7 | 18, 121, 251, 578, 742 | 2.2, 2.6, 3.0 | 33, 3.6 | 930,000 | 24 |
+| | Now | 18, 104, 178, 358, 506 | 1.6, 1.9, 2.6 | 22, 3.8 | 726,000 | 6.1 |
+| The zone, then slow disks | 0.7 | 17, 4,850, 7,700, 8,110, 8,110 | 2.4, 2.7, 3.2 | 33, 3.8 | 933,000 | 30 |
+| | Now | 17, 101, 178, 524, 801 | 1.6, 1.9, 2.3 | 20, 3.8 | 782,000 | 7.0 |
+| Slow disks, then the zone | 0.7 | 15, 3,424, 5,505, 5,749, 5,749 | 2.1, 2.5, 3.7 | 31, 4.0 | 936,000 | 24 |
+| | Now | 17, 112, 181, 358, 505 | 2.0, 2.4, 3.2 | 20, 4.1 | 732,000 | 7.8 |
+
+Reads and claims are all that the nodes served from the loss to the last takeover. So a hedged request counts twice, and the reads include those of the spares that were called. Beats are the mean of the whole run, and spares that stand in get them too.
+Release 0.7 had three copies only once the zone was back. Its takeovers were far quicker than [the 9.5 s of the earlier run](#the-full-load-again), which had fewer reads in each entry and more crowded machines.
+
+The benchmark's sockets send no TCP keepalives. Real standbys send twelve a second for each volume, so a real fleet has more idle packets than these runs had.
+[The closing table](where-the-time-goes.md#after-the-work-on-lost-zones) says where the time went.

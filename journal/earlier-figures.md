@@ -419,3 +419,21 @@ cargo run --release -p tallyguard-bench --features rivals --example rivals -- kv
 | | Plain SQLite | 30,000 | 940,000 | 8,100,000 | 139 |
 | 1 GB of 1 MiB values | Key-value | 210 | 8,100 | 830 | 516, with up to 256 of answers in flight |
 | | Plain SQLite | 710 | 25,000 | 4,500 | 141 |
+
+## Release 0.7 with three copies
+
+`tallyguard bench FILE --scale 0.25` runs a quarter of Keyhold, which is 100,000 writes a second. The hosts' disks and the links to stores are modelled, with no delay between zones.
+No write failed or was lost. The waits are of the programs whose own host was never lost.
+
+| Workload | p99.9, ms | p99.999 | Longest | 99% of takeovers, s | Three copies again, s | `fleet_late_p99_ms` |
+|---|---|---|---|---|---|---|
+| `bad-disks.toml` | 14, 8.2, 5.2 | 23, 13, 16 | 26, 17, 20 | | | 0.8, 0.3, 0.2 |
+| The same, before a fix to the benchmark | 33, 5.6, 9.0 | 51, 83, 373 | 69, 107, 399 | | | 12, 0.3, 0.3 |
+| Its first 30 s, with one copy | 7,200 | 8,000 | 8,000 | | | 0.2 |
+| `host-loss.toml` | 8.1, 8.8, 7.2 | 14, 32, 12 | 17, 45, 17 | 1.1, 1.1, 1.1 | 30, 30, 30 | 0.3, 0.4, 0.2 |
+| `zone-loss.toml` | 31, 82, 14 | 75, 157, 48 | 98, 185, 65 | 1.3, 1.8, 1.1 | 33, 33, 33 | 0.9, 0.9, 0.7 |
+
+The machine's host withheld 98, 17 and 1 s from the first row's runs, and all the others were quiet. Those others came before [a fix to the benchmark](copies-at-scale.md#beats-in-step), which could send
+all its programs' heartbeats at once. That explains the second row's 51 ms. We do not know what caused its 83 and 373, so they may happen again.
+
+[The journal of copies](copies-at-scale.md#the-full-load-again) has its runs on 209 machines.

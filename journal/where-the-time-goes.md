@@ -141,3 +141,53 @@ This table was put together from earlier runs, before choosing what to speed up.
 A store's 756 CPU-µs for a write (D) were 194 of waking and packets, 287 of syncs, 45 of opening files and 230 of the rest. A bare loop of the same packets and syncs takes 252 to 268.
 
 **What is missing.** No run had the zones on different machines, or the released build on real disks at full size. None kept when half and 90% of the machines had finished the boots and takeovers, or the machines' shares of sending and idling with copies. Heartbeats were not counted.
+
+## After the work on lost zones
+
+These are [eight runs on 490 machines](copies-at-scale.md#the-result), with the zones apart. They also fill the gaps in the table above. The main job is `zone-loss-then-slow-disks.toml` at full size, and each cell has release 0.7 and then 04350200.
+The columns are over the 112 fleet machines.
+
+| Phase | The limit | Half | 90% | Last | Why the last was last |
+|---|---|---|---|---|---|
+| 120,000 launches, s | 4.0 | 7.4 / 7.4 | 7.4 / 7.5 | 7.4 / 7.5 | All waited for the cell's pace. |
+| 13,333 takeovers, s | 0.8 | 2.8 / 2.0 | 2.9 / 2.0 | 3.2 / 2.3 | They waited for the cell, which served up to 183,000 / 148,000 reads a second. The last one's own delay was not traced. |
+| Three copies again, s | Not counted | 28 / 4.3 | 28 / 4.8 | 30 / 7.0 | Release 0.7 waited for the zone. The rest was not traced. |
+| All boot again on restarted stores, and are checked, s | 1.3 | 3.2 / 3.2 | 3.4 / 3.3 | 3.6 / 3.4 | All waited for the cell's pace. |
+| An unharmed write's median, ms | 8.6 | 16 / 16 | 28 / 21 | 815 / 36 | In 0.7, a slow disk |
+| Its slowest 1%, ms | 15 | 119 / 86 | 1,163 / 119 | 7,897 / 240 | The same |
+
+The limits are counted as above. A write's is that of these machines.
+
+| Unharmed writes, ms | Typical | Slowest 1% | Slowest 0.1% | Longest |
+|---|---|---|---|---|
+| The first second, with no fault | 13 / 13 | 57 / 31 | 95 / 61 | 217 / 110 |
+| The 5 s after the loss | 31 / 26 | 217 / 121 | 326 / 177 | 508 / 639 |
+| The zone is down, and 1% of the disks are slow | 16 / 15 | 5,702 / 75 | 7,864 / 151 | 8,126 / 287 |
+| The zone returns empty | 21 / 22 | 836 / 125 | 1,516 / 225 | 1,647 / 803 |
+
+This is the share of the median machine's cores in 04350200, counted as in the first section. The takeovers' rows are from a run with no slow disks.
+
+| | Computing | Sending | Idle, with a disk request open | Idle otherwise | Withheld | The disk was busy |
+|---|---|---|---|---|---|---|
+| Stores, calm | 27% | 17% | 10% | 37% | 3% | 50% |
+| Stores, takeovers | 30% | 20% | 7% | 33% | 3% | 50% |
+| Stores, the zone down | 40% | 23% | 7% | 17% | 3% | 70% |
+| Programs, calm | 20% | 20% | 0% | 45% | 5% | 0% |
+| Voters, calm | 14% | 11% | 2% | 56% | 5% | 40% |
+| Voters, takeovers | 15% | 10% | 1% | 62% | 4% | 20% |
+
+The rows do not add up to 100%, since the kernel's counts leave some time out. Of a mean write's 23 ms, 11 were the stores' receipts and the SDK, 8 the two links to the cell, and 5 the cell. Of the slowest 1%'s 131 ms, 95 were the first of those.
+
+### What stands in the way
+
+| Target | Result at full size | What stands in the way, and how we know |
+|---|---|---|
+| 99.999% of unharmed writes within 50 ms, and none over 200 | **Missed:** 524 and 358 ms, and at most 801 and 505 | It is no longer the slow disks. The median machine with one had a p99.9 of 144 and 166 ms, against 127 and 141 without, where 0.7 had 1,319 and 1,384. These machines miss the bound with no fault, at a p99.9 of 60 to 88 ms. Then come two storms: the p99 is 140 to 200 ms in the worst second of the takeovers, and 170 to 200 in the second of the zone's return. |
+| The last takeover within 3 s | Met in three runs of four: 2.3, 2.3, 2.6 and **3.2** | The 3.2 had slow disks at the moment of the loss. The voters were over half idle, so takeovers wait for the cell's log and not for its cores. |
+| At most 8 reads for each | **Missed:** 20 to 22, from 31 to 33 | Every busy volume calls two spares at the same moment, and each reads the head. The cell also served 3.8 to 4.1 claims for each takeover though none lost, so many requests are repeats or hedges. [On one machine](takeovers.md#what-it-gains), with idle owners, a takeover has 8.5 and 1.2. |
+| Half the heartbeats | **Missed** over these runs: 77 to 84% | A spare that stands in needs beats, and the zone was down for most of each run. |
+| 500 CPU-µs of the stores for a write | **Missed, and worse:** 670, 690, 700 and 710, against 620, 620, 620 and 640 | Before the zone's loss, the 90th-percentile store machine did 14,000 disk writes a second against 10,000, and its packets rose too. So spares are probably called on machines that are only noisy. We did not count the calls. |
+
+While a zone is down, the stores now use 270 cores where they used 175, and each disk does 17,000 writes a second where it did 8,500. That is the price of four copies in two zones.
+
+When a zone returns, 40,000 standbys start at once, and its stores fetch 40,000 copies. That second is as bad in 0.7. Six stores shared three cores here, so a real host should feel less of it. We have not separated the standbys' share from the fetches'.
