@@ -155,6 +155,18 @@ impl Endpoint {
     fn refresh_within(&self, patience: Duration) -> &Self {
         if let Target::Named(host, _) = &self.0 {
             host.look_up_if(|_| true);
+        }
+        self.await_lookup(patience)
+    }
+
+    /// Whether a lookup is under way, so that the known addresses may be about to change.
+    pub fn is_looking(&self) -> bool {
+        matches!(&self.0, Target::Named(host, _) if host.lock().is_looking)
+    }
+
+    /// Gives a lookup that is under way `patience` to end.
+    pub fn await_lookup(&self, patience: Duration) -> &Self {
+        if let Target::Named(host, _) = &self.0 {
             drop(host.changed.wait_timeout_while(host.lock(), patience, |it| it.is_looking));
         }
         self

@@ -10,9 +10,10 @@ use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use serde::Deserialize;
 use std::io::{self, BufRead, BufReader, Read, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tallyguard_io::Endpoint;
 use tallyguard_sdk::protocol::{EnclaveSigned, Hash, Secret};
 
 const MAX_ANSWER: u64 = 256 << 10;
@@ -152,6 +153,9 @@ pub fn read_quote(mut answer: impl BufRead) -> io::Result<EnclaveSigned<ChannelQ
     }
 }
 
+/// How long a name's last addresses are tried, before the lookup under way is asked for newer ones.
+const FORMER_ADDRESS_TRIAL: Duration = Duration::from_secs(2);
+
 /// One timeout covers all of its calls, so that a server cannot hold a client by trickling.
 struct TimedSocket {
     socket: TcpStream,
@@ -166,17 +170,33 @@ fn time_left(started: Instant, timeout: Duration) -> io::Result<Duration> {
 
 impl TimedSocket {
     fn connect(to: &str, timeout: Duration) -> io::Result<Self> {
-        let (started, mut failure) = (Instant::now(), io::ErrorKind::NotFound.into());
-        for address in tallyguard_io::resolve_all(to)? {
-            match TcpStream::connect_timeout(&address, time_left(started, timeout)?) {
-                Ok(socket) => {
-                    return socket.set_nodelay(true).and(Ok(Self { socket, started, timeout }));
-                }
-                Err(why) => failure = why,
+        let (started, name) = (Instant::now(), Endpoint::new(to)?);
+        let former = tallyguard_io::resolve_all(to)?;
+        // The name server is slow, and these may be a dead host's addresses.
+        if name.is_looking() {
+            let trial = FORMER_ADDRESS_TRIAL.min(timeout / 2);
+            if let Ok(socket) = connect_to_any(&former, started, trial) {
+                return Ok(Self { socket, started, timeout });
             }
+            name.await_lookup(trial.saturating_sub(started.elapsed()));
         }
-        Err(failure)
+        Ok(Self { socket: connect_to_any(&name.addresses()?, started, timeout)?, started, timeout })
     }
+}
+
+fn connect_to_any(
+    addresses: &[SocketAddr],
+    started: Instant,
+    timeout: Duration,
+) -> io::Result<TcpStream> {
+    let mut failure = io::ErrorKind::NotFound.into();
+    for address in addresses {
+        match TcpStream::connect_timeout(address, time_left(started, timeout)?) {
+            Ok(socket) => return socket.set_nodelay(true).and(Ok(socket)),
+            Err(why) => failure = why,
+        }
+    }
+    Err(failure)
 }
 
 impl Read for TimedSocket {

@@ -20,6 +20,7 @@ use tokio_rustls::client::TlsStream;
 const DRAIN_PATIENCE: Duration = Duration::from_secs(1);
 /// How often it knocks at each other host. A standby refuses that until it has taken over.
 const KNOCK_PAUSE: Duration = Duration::from_millis(100);
+const LOOKUP_CHECK_PAUSE: Duration = Duration::from_millis(5);
 
 /// It is called for each new launch, so that the latest floors and revocations count.
 pub type TrustLoader = Box<dyn Fn() -> Result<Trust, ChannelError> + Send + Sync>;
@@ -245,9 +246,21 @@ impl GateClient {
     }
 }
 
-/// It waits for no name server. An attestation does, if the name has no address yet.
+/// It waits for no name server, but turns to a new address as soon as one has come. After a failure, an
+/// attestation waits for that.
 async fn dial(address: &str) -> io::Result<TcpStream> {
-    TcpStream::connect(&*Endpoint::new(address)?.refresh().known()).await
+    let name = Endpoint::new(address)?;
+    let former = name.refresh().known();
+    let has_moved = async {
+        while name.is_looking() {
+            sleep(LOOKUP_CHECK_PAUSE).await;
+        }
+        name.known() != former
+    };
+    tokio::select! {
+        socket = TcpStream::connect(&*former) => socket,
+        true = has_moved => TcpStream::connect(&*name.known()).await,
+    }
 }
 
 fn is_same(one: &Option<Arc<AttestedGate>>, other: &Option<Arc<AttestedGate>>) -> bool {

@@ -38,11 +38,15 @@ fn stores_delete_a_retired_volume_whose_cell_has_been_given_up() {
     host.kill();
     operator("order retire --volume=ledger --yes").ok();
     operator(&format!("cell retire --cell {name} --yes")).ok();
+    let charter_path = mesh.dir.join(format!("cells/{name}/charter.json"));
+    let charter = std::fs::read(&charter_path).unwrap();
     operator(&format!("cell give-up --cell {name} --idle-are-stopped --yes")).ok();
     mesh.local.nodes().iter().filter(|node| node.cell == cell).for_each(LocalNode::kill);
     operator("config export published").ok();
     assert!(mesh.scratch(&format!("published/cells/{name}/redirects")).exists());
 
+    // Copying an export to a host deletes nothing there.
+    std::fs::write(charter_path, charter).unwrap();
     host.start().unwrap();
     eventually("the store deletes the retired volume", || (!files.exists()).then_some(()));
 }

@@ -4,8 +4,12 @@ use super::has_own_network;
 use super::names::WITH_OWN_NAMES;
 use crate::copies::signing::{edit_config, sign};
 use crate::copies::with_hosts;
-use crate::support::{Local, Process, Program, TIMEOUT, eventually};
+use crate::support::{Local, Process, Program, Signal, TIMEOUT, eventually, signal};
 use std::fs;
+use std::net::UdpSocket;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
+use std::time::Duration;
 use tallyguard_channel::{TlsIdentity, Trust};
 use tallyguard_gate::GateClient;
 use tallyguard_ops::MeshDir;
@@ -97,5 +101,65 @@ fn an_attestation_and_a_proxy_outlast_their_name_server() {
         // Only a program that has been attested and then reached can say so.
         let answer = runtime.block_on(proxy.check(1)).unwrap_err().to_string();
         assert!(answer.contains("the program refused the connection"), "{answer}");
+    }
+}
+
+/// Answers each query after 300 ms, with the last byte of an address on the loopback.
+fn serve_names_slowly(host: Arc<AtomicU8>) {
+    let socket = UdpSocket::bind("127.0.0.53:53").unwrap();
+    std::thread::spawn(move || {
+        let mut query = [0; 512];
+        while let Ok((length, asker)) = socket.recv_from(&mut query) {
+            let mut answer = query[..length].to_vec();
+            answer[2..4].copy_from_slice(&[0x81, 0x80]);
+            let asks_for_ipv4 = answer.ends_with(&[0, 1, 0, 1]);
+            if asks_for_ipv4 {
+                std::thread::sleep(Duration::from_millis(300));
+                answer[7] = 1;
+                answer.extend([
+                    0xc0,
+                    12,
+                    0,
+                    1,
+                    0,
+                    1,
+                    0,
+                    0,
+                    0,
+                    0,
+                    0,
+                    4,
+                    127,
+                    0,
+                    0,
+                    host.load(SeqCst),
+                ]);
+            }
+            socket.send_to(&answer, asker).unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_proxys_first_connection_follows_a_name_that_has_moved() {
+    let test = "relays::store_names::a_proxys_first_connection_follows_a_name_that_has_moved";
+    if !has_own_network(test, WITH_OWN_NAMES) {
+        return;
+    }
+    let (mesh, key) = (with_hosts(0), TlsIdentity::generate(&[]).unwrap());
+    let (named, runtime) = (Arc::new(AtomicU8::new(0)), tokio::runtime::Runtime::new().unwrap());
+    serve_names_slowly(named.clone());
+    let trust = Trust::load(&mesh.dir.join("authority.json"), "limiter", "pins").unwrap();
+    let trust = Box::new(move || Ok(trust.clone()));
+    let proxy = GateClient::new(vec!["gate.test:7443".into()], trust, key.clone(), TIMEOUT);
+    for host in [71, 72] {
+        let mut launch = mesh.run_command("limiter", "pins", &mesh.scratch("pins"));
+        launch.args(["--timeout=60", &format!("--set=listen=127.0.0.{host}:7443"), "--"]);
+        let mut limiter = Program::start(launch.arg(format!("--caller={}", key.pin()))).booted();
+        named.store(host, SeqCst);
+        let answer = runtime.block_on(proxy.check(1)).unwrap_err().to_string();
+        assert!(answer.contains("the program refused the connection"), "{answer}");
+        signal(limiter.pid(), Signal::KILL);
+        limiter.finish();
     }
 }

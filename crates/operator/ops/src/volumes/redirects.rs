@@ -78,8 +78,9 @@ fn cells_on_file(mesh: &MeshDir) -> Result<impl Iterator<Item = Cell>> {
 
 /// The volumes that given-up cells have signed as destroyed. A file that cannot be believed only frees nothing.
 pub(crate) fn tombstones(mesh: &MeshDir) -> Result<BTreeSet<VolumeId>> {
-    let given_up = cells_on_file(mesh)?.filter(|cell| !cell.is_founded());
-    let saved = Vec::from_iter(given_up.filter_map(|cell| Redirects::load_if_there(&cell).ok()?));
+    // A host still has such a cell's charter, since an export is copied over the last one.
+    let cells = cells_on_file(mesh)?;
+    let saved = Vec::from_iter(cells.filter_map(|cell| Redirects::load_if_there(&cell).ok()?));
     let rows = saved.iter().flat_map(|it| it.rows.rows());
     Ok(rows.filter(|it| it.1 == Whereabouts::Destroyed).map(|it| it.0).collect())
 }
