@@ -1,15 +1,13 @@
 //! The link that a store keeps to each store with which it shares a volume.
 
 use crate::StoreOutput;
-use crate::reads::PeerReads;
+use crate::reads::{PEER_PATIENCE, PeerReads};
 use crate::wake::NextWake;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tallyguard_copies::ToStore;
 use tallyguard_protocol::ids::PublicKey;
 
-/// How long a peer has to finish a handshake, or to answer.
-pub(crate) const PEER_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a peer that has failed is asked last.
 const DISGRACE: Duration = Duration::from_secs(60);
 const PING_INTERVAL: Duration = Duration::from_secs(5);

@@ -4,7 +4,6 @@
 //! link stays full, and a slow one stays free for other messages. See `journal/fetches-between-stores.md`.
 
 use crate::StoreOutput;
-use crate::peers::PEER_PATIENCE;
 use crate::turns::CHORE_PIECE;
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -14,6 +13,8 @@ use tallyguard_copies::{MAX_READ_BYTES, MAX_READS, ToStore};
 use tallyguard_layout::FileName;
 use tallyguard_protocol::ids::{PublicKey, VolumeId};
 
+/// How long a peer has to finish a handshake, or to answer.
+pub(crate) const PEER_PATIENCE: Duration = Duration::from_secs(2);
 const FIRST_WINDOW: usize = 128 << 10;
 const LEAST_WINDOW: usize = 32 << 10;
 const PIECES_OF_A_WINDOW: usize = 4;

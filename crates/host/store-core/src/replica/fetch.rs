@@ -3,7 +3,7 @@
 use super::Replica;
 use super::race::{PeerRace, RaceEntry, Runner, RunnerStanding};
 use super::transfer::{DraftJob, Transfer, TransferStage};
-use crate::peers::PEER_PATIENCE;
+use crate::reads::PEER_PATIENCE;
 use crate::reads::{ReadRank, StreamId, StreamNews};
 use crate::surroundings::Surroundings;
 use crate::wake::NextWake;

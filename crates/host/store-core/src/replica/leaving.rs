@@ -6,7 +6,7 @@
 use super::Replica;
 use super::heads::FreshReading;
 use super::{DiskTask, ReplicaStage};
-use crate::peers::PEER_PATIENCE;
+use crate::reads::PEER_PATIENCE;
 use crate::surroundings::Surroundings;
 use crate::wake::NextWake;
 use crate::{FileSlot, VolumeOp};
