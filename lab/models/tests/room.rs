@@ -105,8 +105,10 @@ impl ModelVolume {
         let owed = size(&table) + self.frozen.as_ref().filter(|_| !is_small).map_or(0, size);
         let kept = if is_small { KEPT } else { 2 * self.table_bytes() };
         let percent = if self.flaw == Some(Flaw::ASpillCountsAsItsTable) { 100 } else { 130 };
-        let need =
-            self.output(owed, percent) + self.for_merges() + if is_deletion { 0 } else { kept };
+        // A long write's log stands in for what is kept, since its spill frees it.
+        let freed = if is_small { 0 } else { logged.saturating_sub(2 * self.table_bytes()) };
+        let kept = self.for_merges() + if is_deletion { 0 } else { kept };
+        let need = self.output(owed, percent) + kept.saturating_sub(freed);
         if !(is_small && self.flaw == Some(Flaw::NoRuleBeforeTheFirstSpill)) {
             let must_fit_twice =
                 is_small && !is_deletion && self.flaw != Some(Flaw::DataNeedNotFitTwice);

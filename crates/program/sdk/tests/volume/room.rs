@@ -180,6 +180,19 @@ fn after_random_writes_and_crashes_every_key_can_be_deleted_and_no_append_finds_
 }
 
 #[test]
+fn a_long_write_needs_no_room_for_deletions_beside_the_log_that_its_spill_frees() {
+    let mut site = SmallSite::new(0, 6400 * KIB);
+    let long =
+        |byte| Write::from_iter((0..256).map(|key| (vec![key as u8], Some(vec![byte; 4 * KIB]))));
+    site.write(long(0)).unwrap();
+    (0..560).for_each(|key| site.put(format!("other{key}"), 4 * KIB).unwrap());
+    (1..4).for_each(|byte| site.write(long(byte)).unwrap());
+    site.relaunch();
+    site.empty_and_write_again();
+    assert_eq!(site.rig.overflows, 0);
+}
+
+#[test]
 fn a_first_spill_that_would_not_fit_is_never_begun() {
     let mut site = SmallSite::new(0, 3800 * KIB);
     let refusal = site.fill("", 4 * KIB);

@@ -104,8 +104,10 @@ impl RoomRule {
         let sums = self.segments.unwrap_or(SegmentSums { used: self.chain, ..Default::default() });
         let (merges, table_bytes) = (self.for_merges(), self.table_bytes() as u64);
         let kept = merges + if write.is_deletion { 0 } else { 2 * table_bytes };
-        // A chain that is longer than usual, as before the first spill, gives that room back when it goes.
-        let kept = kept.saturating_sub(self.chain.saturating_sub(2 * table_bytes));
+        // A chain that is longer than usual, as before the first spill or after a long write, gives that room back
+        // when it goes.
+        let chain = self.chain + self.backlog + write.logged;
+        let kept = kept.saturating_sub(chain.saturating_sub(2 * table_bytes));
         let until_then = if sums.runs > 1 { merges } else { self.kept_in_memory().min(merges) };
         sums.used + self.owed(write) + kept.max(until_then)
     }
