@@ -16,11 +16,11 @@ the room that the disk or the signed space reports. Whatever a rewrite has not f
 | Merges | Nothing | The largest segment of each run, four new ones, and 16 lists of segments |
 | Kept for deletions | 2 MiB, or a quarter of a tiny disk | Two tables |
 
-- A chain of logs that is longer than two tables, as before the first spill, stands in for what is kept. Its spill gives that room back.
+- A chain of logs that is longer than two tables, as before the first spill or [with a long write](bugs/Z803-a-long-write-was-refused-with-room-to-spare.md), stands in for what is kept. Its spill gives that room back.
 - The logs of a small volume stay under a *ceiling*, which is the capacity less its checkpoint. Writes that would pass it skip the log.
 - A write that adds nothing needs half the usual slack, so a full small volume still overwrites its keys.
 - No table is frozen and no checkpoint is begun unless it fits. A short deletion is taken whatever the sums say, since it is the way out for a volume that is already too full.
-- A quota is forgotten only once probes have held room past it, and a small volume's log does not [outrun a question](bugs/Z670-a-volume-overfills-a-btrfs-quota.md). An owner that is short of room asks again every second.
+- A quota is forgotten only once probes have held room past it, and a small volume's log does not [outrun a question](bugs/Z670-a-volume-overfills-a-btrfs-quota.md). A write is not refused on an answer that is over 2 s old, and [an idle owner asks nothing](bugs/Z820-an-idle-full-volume-took-a-shared-quota.md).
 - A write that a rewrite would make room for starts one, and is `unavailable`. Any other is `too_large`.
 
 ## Options that were weighed

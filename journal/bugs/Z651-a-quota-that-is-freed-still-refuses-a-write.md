@@ -7,8 +7,8 @@ Found by: the second tester of the rule for room
 
 **Cause.** The fix of Z622 looks for a gain in the room that the disk reports, and a quota does not show there. The refusal then rested on an answer that could be a minute old.
 
-**Fix.** An owner with one copy asks its disk every second, for as long as it has room for under 1 MiB or its last write was refused. To answer `unavailable` on an old answer was the other choice, but the caller would still have seen a failure.
+**Fix.** Before it refuses a write on an answer that is over 2 s old, an owner looks again. The first fix had a short owner ask every second, which [took a shared quota from others](Z820-an-idle-full-volume-took-a-shared-quota.md).
 
-**Test.** `an_owner_that_is_short_of_room_finds_by_itself_what_has_come_back`, in `crates/program/sdk/tests/volume/idling.rs`.
+**Test.** `no_write_is_too_large_on_an_old_answer_about_a_quota`, in `crates/cli/tests/cluster/room.rs`.
 
-**Cost.** Such an owner has two more threads, and under a quota it probes every 2 s. Room can take 3 s to show. A first write of over 1 MiB can still be refused once on an old answer, and that refusal asks again.
+**Cost.** That write waits for the look, for up to 1 s, and so do the volume's other calls. If the look takes longer, the write is `unavailable`. Room can take 2 s to show.

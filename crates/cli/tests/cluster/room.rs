@@ -182,6 +182,44 @@ fn a_look_for_a_quota_that_fails_is_made_again_and_forgets_none() {
 }
 
 #[test]
+fn a_look_for_a_quota_takes_its_room_in_no_file_that_could_keep_it() {
+    let scratch = tempfile::tempdir().unwrap();
+    let Some(small) = SmallDisk::with_a_quota(&scratch.path().join("small"), 20) else { return };
+    let owner = Directory::new(Dir::at(&small.path).unwrap());
+    owner.note(News::Reserve(2 << 20));
+    let length = || small.path.join("reserve").metadata().map_or(0, |it| it.len());
+    std::thread::scope(|threads| {
+        let look = threads.spawn(|| owner.room());
+        while !look.is_finished() {
+            assert!(length() <= 2 << 20);
+        }
+        assert!(look.join().unwrap() <= 20 << 20);
+    });
+    assert_eq!(std::fs::read_dir(&small.path).unwrap().count(), 1);
+}
+
+#[test]
+fn no_write_is_too_large_on_an_old_answer_about_a_quota() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let Some(small) = SmallDisk::with_a_quota(&mesh.scratch("small"), 60) else { return };
+    let launch = || mesh.kv("v", &small.path.join("disk")).booted();
+    let mut kv = launch();
+    (0..50).for_each(|key| _ = kv.put(&key.to_string(), &"x".repeat(100_000)));
+    kv.finish();
+    let commit = || rustix::fs::syncfs(std::fs::File::open(&small.path).unwrap()).unwrap();
+    commit();
+    small.fill();
+    let mut kv = launch();
+    small.make_room();
+    commit();
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    let answer = eventually("the look has ended", || {
+        Some(kv.call(put("new", 100_000))).filter(|it| it["error"] != "unavailable")
+    });
+    assert_eq!(answer["ok"], true, "{answer}");
+}
+
+#[test]
 fn and_out_of_its_signed_space() {
     let (mesh, mebibytes) = (with_hosts(3), setting("ROOM_MIB", 100).max(100));
     for program in ["kv", "sql"] {

@@ -73,9 +73,10 @@ pub trait Disk: Send + Sync + 'static {
     }
 
     /// The room that others have left since the last [`Self::room`], if that is much. It is asked before a write is
-    /// refused. The volume's lock is held, so it must not block.
-    fn room_gained(&self) -> u64 {
-        0
+    /// refused. The volume's lock is held, so it may wait only for a moment. None says that it cannot tell yet,
+    /// and the write is then `unavailable`.
+    fn room_gained(&self) -> Option<u64> {
+        Some(0)
     }
 
     /// Reads part of a segment whose last append has been answered, and blocks until it has. Any number of

@@ -1,18 +1,13 @@
-//! What an idle owner times with one alarm, where ticks would wake it ten times a second: the proof of its last
-//! ack, and the next question to a disk that is too full.
+//! Times the second after which an owner proves its last ack, with one alarm where ticks would wake it ten times.
 
 use super::{DriverState, Inbox};
 use crate::TICK;
 use crate::instance::Instance;
 use std::time::{Duration, Instant};
 
-/// Nothing tells of room that others have left under a quota. No longer than an owner takes to become idle.
-const ROOM_INTERVAL: Duration = Duration::from_secs(1);
-
 #[derive(Default)]
 pub(super) struct IdleAlarm {
     due: Option<Instant>,
-    question_due: Option<Instant>,
     /// The link's alarm may be for an earlier ack, and is then set again when it rings.
     is_set: bool,
 }
@@ -22,17 +17,10 @@ impl IdleAlarm {
         if let Some(ticks) = instance.with_bare(|bare| bare.ownership.hand_over_the_idle_wait()) {
             self.due = Some(Instant::now() + TICK * ticks.into());
         }
-        self.watch_the_room(instance);
-    }
-
-    fn watch_the_room(&mut self, instance: &mut Instance) {
-        if self.question_due.is_none() && instance.is_short_of_room() {
-            self.question_due = Some(Instant::now() + ROOM_INTERVAL);
-        }
     }
 
     fn take_request(&mut self) -> Option<Duration> {
-        let due = self.due.into_iter().chain(self.question_due).min().filter(|_| !self.is_set)?;
+        let due = self.due.filter(|_| !self.is_set)?;
         self.is_set = true;
         Some(due.saturating_duration_since(Instant::now()))
     }
@@ -46,11 +34,6 @@ impl Inbox {
             idle_alarm.is_set = false;
             if idle_alarm.due.take_if(|due| *due <= Instant::now()).is_some() {
                 instance.with_bare(|bare| bare.ownership.end_the_idle_wait());
-            }
-            if idle_alarm.question_due.take_if(|due| *due <= Instant::now()).is_some() {
-                instance.ask_for_room_at_once();
-                // The answer comes later, and may be the same.
-                idle_alarm.watch_the_room(instance);
             }
         });
     }

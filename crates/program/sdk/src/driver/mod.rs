@@ -159,7 +159,8 @@ impl Driver {
         check_process()?;
         DefaultPlatform::report_opening();
         if let Some(disk) = disk.as_ref().map(Arc::downgrade) {
-            instance.look_for_room_with(move || disk.upgrade().map_or(0, |it| it.room_gained()));
+            instance
+                .look_for_room_with(move || disk.upgrade().map_or(Some(0), |it| it.room_gained()));
         }
         let state = BodyLock::new(DriverState {
             instance,

@@ -55,10 +55,6 @@ impl Log {
             && is_roomy(self.room.capacity.bytes().unwrap_or(AMPLE_BYTES), bytes)
     }
 
-    pub fn is_short_of_room(&self, store: &Store) -> bool {
-        !self.is_roomy(store, 0) && self.room.is_short(&self.rule(store))
-    }
-
     /// Gives the rule's word to the parts that set the pace.
     pub fn reckon(&mut self, store: &Store) {
         if self.is_roomy(store, 0) {
@@ -80,7 +76,7 @@ impl Log {
         entries: impl Iterator<Item = KeyChange<'a>> + Clone,
         erases: bool,
         store: &Store,
-        room_gained: &dyn Fn() -> u64,
+        room_gained: &dyn Fn() -> Option<u64>,
     ) -> Result<(), Error> {
         let added = TableSize::of(entries.clone());
         let length = added.bytes as usize;
@@ -119,15 +115,14 @@ impl Log {
             self.room.refused.take_if(|_| !write.is_deletion);
             return Ok(());
         }
-        if self.room.capacity.is_settled()
-            && let gain @ 1.. = room_gained()
-        {
+        let gain = if self.room.capacity.is_settled() { room_gained() } else { Some(0) };
+        if let Some(gain @ 1..) = gain {
             self.room.capacity.note_gain(gain);
-            return self.admit(entries, erases, store, &|| 0);
+            return self.admit(entries, erases, store, &|| Some(0));
         }
         self.room.refused = Some(WriteSize { table: added, ..write });
-        let makes_room = self.make_room(&rule, write, store);
-        Err(self.room.refuse(shortfall, makes_room, may_delete))
+        let may_get_room = self.make_room(&rule, write, store) || gain.is_none();
+        Err(self.room.refuse(shortfall, may_get_room, may_delete))
     }
 
     /// Calls for any rewrite that could make room for `write`. Returns whether there is one.

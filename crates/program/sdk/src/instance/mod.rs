@@ -173,7 +173,7 @@ pub struct Instance {
     found: (usize, usize),
     told: ToldNews,
     /// See [`Disk::room_gained`](crate::Disk::room_gained).
-    room_gained: Option<Box<dyn Fn() -> u64 + Send + Sync>>,
+    room_gained: Option<Box<dyn Fn() -> Option<u64> + Send + Sync>>,
     disk_waits: disk_stall::DiskWaits,
 }
 

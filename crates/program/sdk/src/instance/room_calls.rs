@@ -37,18 +37,6 @@ impl Instance {
             && self.take_room_request()
     }
 
-    /// Whether its next write may be refused on the word of the disk's last answer.
-    pub(crate) fn is_short_of_room(&mut self) -> bool {
-        self.serving().is_ok_and(|(owner, _)| owner.log.is_short_of_room(&owner.store))
-    }
-
-    pub(crate) fn ask_for_room_at_once(&mut self) {
-        if let Some(room) = self.room() {
-            room.capacity.ask_again();
-            room.is_in_a_hurry = true;
-        }
-    }
-
     /// About how many bytes of new keys would be admitted. It leaves some for the zeros ahead of a log.
     pub(crate) fn room_for_writes(&mut self) -> Result<usize, Error> {
         let owner = self.serving()?.0;
@@ -57,7 +45,10 @@ impl Instance {
             as usize)
     }
 
-    pub(crate) fn look_for_room_with(&mut self, gained: impl Fn() -> u64 + Send + Sync + 'static) {
+    pub(crate) fn look_for_room_with(
+        &mut self,
+        gained: impl Fn() -> Option<u64> + Send + Sync + 'static,
+    ) {
         self.room_gained = Some(Box::new(gained));
     }
 
@@ -68,7 +59,7 @@ impl Instance {
         erases: bool,
     ) -> Result<(), Error> {
         let Storage::Owning(owner) = &mut self.storage else { return self.bare.check_serving() };
-        let gained = || self.room_gained.as_ref().map_or(0, |gained| gained());
+        let gained = || self.room_gained.as_ref().map_or(Some(0), |gained| gained());
         owner.log.admit(entries, erases, &owner.store, &gained)
     }
 

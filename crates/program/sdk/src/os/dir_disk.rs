@@ -1,11 +1,12 @@
 //! A volume's files in a real directory, served by a few blocking threads.
 
 use super::Directory;
+use super::room_answer::RoomAnswer;
 use crate::signals::with_signals_blocked;
 use crate::{Completion, Disk, DiskOp, FileName, Inbox, Lane, News};
 use std::io;
 use std::sync::mpsc::{self, Sender};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use tallyguard_enclave::Dir;
 use tallyguard_protocol::ids::Hash;
 
@@ -38,6 +39,7 @@ impl DiskThreads {
             main: self.clone(),
             background: self.clone(),
             merges: OnceLock::new(),
+            last_answer: Mutex::new(RoomAnswer::new(u64::MAX)),
         }
     }
 }
@@ -49,6 +51,7 @@ pub struct DirDisk {
     background: DiskThreads,
     /// A thread of its own, from the first merge on. None if that could not be started.
     merges: OnceLock<Option<DiskThreads>>,
+    last_answer: Mutex<RoomAnswer>,
 }
 
 impl DirDisk {
@@ -56,6 +59,10 @@ impl DirDisk {
     /// the allocator would not use memory again that another thread had freed.
     pub(super) fn with_own_threads(files: Directory) -> io::Result<Self> {
         Ok(Self { background: DiskThreads::spawn(1)?, ..DiskThreads::spawn(1)?.serve(files) })
+    }
+
+    fn last_answer(&self) -> MutexGuard<'_, RoomAnswer> {
+        self.last_answer.lock().expect("no disk operation panics")
     }
 }
 
@@ -83,11 +90,17 @@ impl Disk for DirDisk {
     }
 
     fn room(&self) -> u64 {
-        self.files.room()
+        let room = self.files.room();
+        *self.last_answer() = RoomAnswer::new(room);
+        room
     }
 
-    fn room_gained(&self) -> u64 {
-        self.files.room_gained()
+    fn room_gained(&self) -> Option<u64> {
+        let (files, mut answer) = (self.files.clone(), self.last_answer());
+        match files.room_gained() {
+            0 => answer.take_gain(move || files.room()),
+            gain => Some(answer.note_gain(gain)),
+        }
     }
 
     fn read_block(&self, file: FileName, offset: u32, length: u32, _: Hash) -> io::Result<Vec<u8>> {

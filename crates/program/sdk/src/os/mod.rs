@@ -20,6 +20,7 @@ mod port_owner;
 mod promotion;
 mod reserve;
 mod room;
+mod room_answer;
 mod segment_files;
 mod segment_hashes;
 mod settings;

@@ -29,9 +29,9 @@ const LEAST_STEP: u64 = 64 << 10;
 const BLOCK: u64 = 4 << 10;
 /// A file that has filled an honest disk leaves less than this free.
 const LEAST_HIDDEN_STEPS: u64 = 4;
-/// Nothing tells of a quota, or that one has been raised. So the file grows by this much for a moment.
+/// Nothing tells of a quota, or that one has been raised. So a probe takes this much for a moment.
 const PROBE_BYTES: u64 = 256 << 20;
-const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+pub(super) const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// It takes no more than this share of a disk that others may need.
 const PROBE_SHARE: u64 = 4;
 /// A volume with no segments holds no room for its rewrites, so it looks for a quota each time that it has grown by
@@ -209,13 +209,13 @@ impl ReserveFile {
         // What is written after the probe is part of the room that it found.
         let before = if probes { sealed_bytes(dir)? } else { u64::MAX };
         let (held, free_beside) = match probes {
-            true => match probe(&open(dir)?, kept, aim, &free)? {
+            true => match probe(dir, kept, aim, &free)? {
                 // News needs a second try. It may have met another's probe, or a quota that is counted late.
                 (held, _) if (held < aim) != quota.is_some() => {
                     std::thread::sleep(
                         QUOTA_PAUSE * u32::from(Secret::random().expose()[0] % 8 + 2),
                     );
-                    probe(&open(dir)?, kept, aim, &free)?
+                    probe(dir, kept, aim, &free)?
                 }
                 found => found,
             },
@@ -242,7 +242,7 @@ impl ReserveFile {
         let (file, step) = (open(dir)?, step_for(wanted));
         let (before, aim) = (held_by(&file)?, wanted.next_multiple_of(step));
         let held = match before {
-            _ if before >= wanted + 2 * step => cut(&file, aim)?,
+            _ if before >= wanted + 2 * step => shrink(dir, aim)?,
             _ if before >= wanted || free < 2 * LEAST_STEP => before,
             _ if free < aim - before => {
                 grow(&file, before, before + (free - LEAST_STEP) / BLOCK * BLOCK)?
@@ -275,9 +275,19 @@ pub(super) fn allocated_to(dir: &Dir, chosen: impl Fn(FileName) -> bool) -> io::
 
 /// How much of `aim` a file with no name can take, for a moment.
 pub(super) fn room_found_in(dir: &Dir, aim: u64) -> io::Result<u64> {
+    borrow(dir, aim.min(PROBE_BYTES), || ()).map(|it| it.0)
+}
+
+/// Takes what it can of `aim`, and calls `meanwhile`. The file has no name and is never cut, since Btrfs needs room
+/// for that. Its close needs none, and a crash closes it too.
+fn borrow<T>(dir: &Dir, aim: u64, meanwhile: impl FnOnce() -> T) -> io::Result<(u64, T)> {
     let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
-    let file = File::from(rustix::fs::openat(dir, ".", flags, Mode::RUSR)?);
-    grow_with(allocate, &file, 0, aim.min(PROBE_BYTES))
+    let file = match rustix::fs::openat(dir, ".", flags, Mode::RUSR).map_err(io::Error::from) {
+        Err(error) if is_full(&error) => return Ok((0, meanwhile())),
+        opened => File::from(opened?),
+    };
+    let held = grow_with(allocate, |_, held| Ok(held), &file, 0, aim)?;
+    Ok((held, meanwhile()))
 }
 
 /// Btrfs frees no part of an extent. So the file is made of small ones, which end at multiples of a power of two.
@@ -309,22 +319,20 @@ fn held_in(dir: &Dir) -> u64 {
     dir.open_to_rewrite(NAME).and_then(|file| held_by(&file)).unwrap_or(0)
 }
 
-/// Grows the file from `kept` towards `aim` for a moment. Returns how far it got, and what was `free` then.
-fn probe(file: &File, kept: u64, aim: u64, free: impl Fn() -> u64) -> io::Result<(u64, u64)> {
-    let held = match grow_with(allocate, file, kept, aim) {
-        // Without `fallocate` no quota can be found.
-        Err(error) if Errno::from_io_error(&error) == Some(Errno::OPNOTSUPP) => Ok(aim),
-        held => held,
-    };
-    let free_beside = free();
-    cut(file, kept).and(held).map(|held| (held, free_beside))
+/// Tries for `aim`, of which the reserve has `kept`. Returns how far it got, and what was `free` then.
+fn probe(dir: &Dir, kept: u64, aim: u64, free: impl Fn() -> u64) -> io::Result<(u64, u64)> {
+    match borrow(dir, aim - kept, &free) {
+        // Without `fallocate` and files with no name, no quota can be found.
+        Err(error) if Errno::from_io_error(&error) == Some(Errno::OPNOTSUPP) => Ok((aim, free())),
+        found => found.map(|(held, free_beside)| (kept + held, free_beside)),
+    }
 }
 
 /// Grows the file from `held` towards `aim`, as far as the disk has room. Returns how much it then holds.
 fn grow(file: &File, held: u64, aim: u64) -> io::Result<u64> {
-    match grow_with(allocate, file, held, aim) {
+    match grow_with(allocate, cut, file, held, aim) {
         Err(error) if Errno::from_io_error(&error) == Some(Errno::OPNOTSUPP) => {
-            grow_with(write_noise, file, held, aim)
+            grow_with(write_noise, cut, file, held, aim)
         }
         held => held,
     }
@@ -332,6 +340,7 @@ fn grow(file: &File, held: u64, aim: u64) -> io::Result<u64> {
 
 fn grow_with(
     take: fn(&File, u64, u64) -> io::Result<()>,
+    undo: fn(&File, u64) -> io::Result<u64>,
     file: &File,
     mut held: u64,
     aim: u64,
@@ -342,7 +351,7 @@ fn grow_with(
         match take(file, held, more) {
             Ok(()) => held += more,
             Err(error) if is_full(&error) => {
-                (held, step) = (cut(file, held)?, more.next_power_of_two() / 2)
+                (held, step) = (undo(file, held)?, more.next_power_of_two() / 2)
             }
             Err(error) => return Err(error),
         }

@@ -1,7 +1,5 @@
 //! What an idle owner does, on a link that has alarms.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::mpsc::{Sender, channel};
 use std::time::Duration;
 use tallyguard_protocol::envelope::Envelope;
@@ -71,8 +69,8 @@ fn an_owner_takes_one_tick_after_its_last_ack_and_an_alarm_then_has_it_prove_tha
     assert!((0..6000).any(has_grown));
 }
 
-/// As under a quota, only a question shows its room. It tells the test of each answer.
-struct DiskWithAQuota(MemoryDisk, Arc<AtomicU64>, Sender<u64>);
+/// It is nearly full, and tells the test of each question, which under a real quota takes room from others.
+struct DiskWithAQuota(MemoryDisk, Sender<()>);
 
 impl Disk for DiskWithAQuota {
     fn submit(&self, op: DiskOp, done: Completion) {
@@ -80,9 +78,8 @@ impl Disk for DiskWithAQuota {
     }
 
     fn room(&self) -> u64 {
-        let room = self.1.load(SeqCst);
-        _ = self.2.send(room);
-        room
+        _ = self.1.send(());
+        20 << 10
     }
 
     fn read_block(
@@ -97,24 +94,17 @@ impl Disk for DiskWithAQuota {
 }
 
 #[test]
-fn an_owner_that_is_short_of_room_finds_by_itself_what_has_come_back() {
-    let (mesh, room) = (MemoryMesh::new(0), Arc::new(AtomicU64::new(20 << 10)));
-    let ((requests, requested), (answers, answered)) = (channel(), channel());
+fn an_idle_owner_that_is_short_of_room_asks_its_disk_nothing() {
+    let (mesh, (requests, requested), (answers, answered)) =
+        (MemoryMesh::new(0), channel(), channel());
     let link = TimedByHand { link: mesh.link(), inbox: None, requests };
-    let disk = DiskWithAQuota(MemoryDisk::default(), room.clone(), answers);
-    let volume = Volume::open(mesh.launch("v"), disk, link, Options::default()).unwrap();
-    let patience = Duration::from_secs(60);
-    assert_eq!(answered.recv_timeout(patience), Ok(20 << 10));
-    room.store(100 << 20, SeqCst);
-    std::thread::spawn(move || {
-        for (inbox, alarm) in requested {
-            std::thread::sleep(alarm.unwrap_or(tallyguard_sdk::TICK));
-            if alarm.is_some() { inbox.ring() } else { inbox.tick() }
-        }
-    });
-    // One question is open at a time, so the first answer has been taken before the second is given.
-    for _ in 0..2 {
-        assert_eq!(answered.recv_timeout(patience), Ok(100 << 20));
+    let disk = DiskWithAQuota(MemoryDisk::default(), answers);
+    let _volume = Volume::open(mesh.launch("v"), disk, link, Options::default()).unwrap();
+    answered.recv_timeout(Duration::from_secs(60)).unwrap();
+    for _ in 0..20 {
+        let Ok((inbox, alarm)) = requested.recv_timeout(Duration::from_millis(500)) else { break };
+        std::thread::sleep(alarm.unwrap_or_default());
+        if alarm.is_some() { inbox.ring() } else { inbox.tick() }
     }
-    volume.put("key", vec![1; 500 << 10]).unwrap();
+    assert_eq!(answered.try_iter().count(), 0);
 }

@@ -87,17 +87,16 @@ impl VolumeRoom {
         is_taken
     }
 
-    /// Whether others could end a shortage, by leaving room on the disk.
-    pub fn is_short(&self, rule: &RoomRule) -> bool {
-        let is_nearly_full = || rule.room_for_writes() < LEAST_HOLDING_BYTES;
-        !self.has_copies && (self.refused.is_some() || is_nearly_full())
-    }
-
-    /// Refuses a write that lacks `shortfall` bytes, but only for now if a rewrite `makes_room`.
-    pub fn refuse(&mut self, shortfall: u64, makes_room: bool, is_a_short_deletion: bool) -> Error {
+    /// Refuses a write that lacks `shortfall` bytes, but only for now if it `may_get_room`.
+    pub fn refuse(
+        &mut self,
+        shortfall: u64,
+        may_get_room: bool,
+        is_a_short_deletion: bool,
+    ) -> Error {
         self.capacity.ask_again();
         self.is_in_a_hurry = true;
-        if makes_room || self.capacity.may_have_grown() {
+        if may_get_room || self.capacity.may_have_grown() {
             return Error::Unavailable(Stall::MakingRoom);
         }
         let limit = self.capacity.bytes().unwrap_or(0) as usize;
