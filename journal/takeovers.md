@@ -39,7 +39,8 @@ The model tries 1,923,312 steady cases of six hosts, with the owner on each and 
 | Empty writes only when two *homes* are out of reach | 265,080 | 0 |
 | The rule | 0 | 0 |
 
-So the owner must write whenever it misses any stores in two zones, even two spares. That is 126 bytes each 750 ms for an idle volume, and a checkpoint
+So the owner must write whenever it misses stores in two zones, and one of them is a home or has stood in. At first it also wrote for two empty
+spares, which [could cost a volume its data](bugs/Z813-empty-records-cost-an-idle-volume-its-data.md). That is 126 bytes each 750 ms for an idle volume, and a checkpoint
 clears them at the usual 8 MiB. At a whole second it also wrote the proof of each ack, which made two appends a second.
 
 These were weighed and left:
@@ -92,10 +93,13 @@ releases. Every busy volume now calls its spares, which took the saving, and tho
 - An idle owner of 0.7 writes no empty records. A partition that leaves it only a stand-in lets a new standby replace it. Upgrade a volume's units together.
 - An owner that is being slow on two disks at the moment of a partition may not move its head in time.
 - A standby that holds a trial loads the volume for each claim, and keeps it until the owner is heard again.
+- A recovery that loses an empty record [stops the volume](bugs/Z813-empty-records-cost-an-idle-volume-its-data.md).
+- Two spares that stand in [unknown to an idle owner](bugs/Z855-unknown-stand-ins-depose-an-idle-owner.md) let a standby replace it.
+- An owner writes no empty record inside a transaction.
 - Owners with one copy do not read their heads while idle.
 
 ## The tests
 
-`lab/models/tests/copies/takeover.rs` has the model. The simulator's `copies/tests/takeovers.rs` has a script for each part, and ten planted bugs. Its
+`lab/models/tests/copies/takeover.rs` has the model. The simulator's `copies/tests/takeovers.rs` has a script for each part, and planted bugs. Its
 `both_promises_hold_under_load_and_beside_the_old_release` draws slow links, a slow cell, and hosts whose programs or stores follow 0.7's rule. Those run
 today's cores behind a filter, so the real 0.7 is tried only by the tests of upgrades.

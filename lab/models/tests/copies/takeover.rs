@@ -13,6 +13,8 @@ enum Bug {
     SilenceIsProof,
     OwnerNeverDefends,
     OwnerCountsOnlyLostHomes,
+    /// Spares have stood in since they lost their links to the owner, and get the head from other holders.
+    StandInsAreUnknown,
     ClaimWithoutTwoReceipts,
     BeatWithoutTwoHolders,
     /// The standbys are of release 0.7, which counts most of the group, or all of it outside one zone.
@@ -62,7 +64,9 @@ impl World {
     /// Whether it writes each second, so that the head moves during any trial.
     fn defends(&self, owner: usize) -> bool {
         let counted = if self.has(OwnerCountsOnlyLostHomes) { 7 } else { self.group };
+        let known = if self.has(StandInsAreUnknown) { 7 } else { self.holders };
         self.can_write(owner)
+            && known & !self.reach[owner] != 0
             && zones(counted & !self.reach[owner]) >= 2
             && !self.has(OwnerNeverDefends)
     }
@@ -122,6 +126,12 @@ fn count(hosts: u8, bug: Option<Bug>) -> Broken {
 #[test]
 fn no_well_owner_is_deposed_and_no_volume_is_stuck() {
     (3..=6).for_each(|hosts| assert_eq!(count(hosts, None), Broken::default(), "{hosts} hosts"));
+}
+
+#[test]
+#[should_panic = "deposed"]
+fn known_issue_two_spares_that_stand_in_unknown_to_an_idle_owner_do_not_depose_it() {
+    assert_eq!(count(6, Some(StandInsAreUnknown)), Broken::default());
 }
 
 #[test]

@@ -39,7 +39,7 @@ impl CopiesWorld {
         Ok((seen, self.cores(id).instance.read(|_| ())?.1))
     }
 
-    fn read_a_key(&mut self, id: usize) {
+    pub fn read_a_key(&mut self, id: usize) {
         let key = self.rng.one_of(&KEYS);
         let read = self.read(id, |view| view.get(key).map(tag));
         let value = read.as_ref().ok().and_then(|(value, _)| value.clone());

@@ -127,7 +127,7 @@ impl CopiesCore {
             (News::Acked(digest), role) => {
                 links.acked = Some(digest);
                 if let LaunchRole::Owning(presence) = role {
-                    presence.note_ack();
+                    presence.note_ack(links);
                 }
             }
             (News::StandsBy { epoch }, LaunchRole::Booting(boot)) => {
@@ -260,6 +260,9 @@ impl CopiesCore {
         }
         if let (LaunchRole::Owning(presence), LinkUse::Main) = (&mut self.role, link.purpose) {
             presence.stand_ins.hear(store, &message, self.space.used(), links);
+            if let FromStore::Keeps { is_holder } = message {
+                presence.note_keeps(store, is_holder);
+            }
         }
         match &mut self.role {
             LaunchRole::Booting(boot) => {
@@ -319,6 +322,18 @@ impl CopiesCore {
             (_, LaunchRole::Ended) => {}
         }
         self.drive();
+    }
+
+    /// Sends an owner's beat, and lets no time pass.
+    pub(super) fn beat(&mut self) {
+        if let LaunchRole::Owning(presence) = &self.role {
+            presence.beat(&mut self.links);
+        }
+    }
+
+    /// Whether a store's silence would count against its link.
+    pub(super) fn awaits_stores(&self) -> bool {
+        !self.appends.awaited_links(&self.links).is_empty()
     }
 
     /// Lets one [`BEAT_INTERVAL`](super::BEAT_INTERVAL) pass.

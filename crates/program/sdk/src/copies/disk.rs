@@ -76,6 +76,8 @@ struct CopiesState {
     due: VecDeque<DueToVolume>,
     /// Some thread is telling it. Each answer can bring the next operation, so that must be a loop.
     is_telling: bool,
+    /// Something was due or awaited at the last beat, and no other thread has got any further since.
+    is_held_up: bool,
 }
 
 enum DueToVolume {
@@ -101,6 +103,7 @@ impl CopiesDisk {
             readers: BTreeMap::new(),
             due: VecDeque::new(),
             is_telling: false,
+            is_held_up: false,
         });
         let (network, timeout) = (Box::new(network), options.timeout);
         Ok(Self(Arc::new(SharedCopies { state, network, volume: OnceLock::new(), timeout })))
@@ -162,8 +165,22 @@ impl SharedCopies {
                 }
             }
             state = self.lock();
+            state.is_held_up = false;
         }
-        state.is_telling = false;
+        (state.is_telling, state.is_held_up) = (false, false);
+    }
+
+    /// While the volume is held up, so is the thread that reads the stores' answers. Their silence then says nothing.
+    fn beat(&self) -> bool {
+        let state = &mut *self.lock();
+        if state.is_held_up {
+            state.core.beat();
+        } else {
+            state.core.tick();
+        }
+        self.carry_out(state);
+        state.is_held_up = state.is_telling || !state.due.is_empty() || state.core.awaits_stores();
+        state.is_held_up
     }
 }
 
@@ -305,8 +322,21 @@ impl StoreInbox {
         self.step(|core| core.receive(link, message));
     }
 
-    /// Sends the owner's beat. A standby takes over if these stop, so use a thread that nothing holds up.
+    /// Sends the owner's beat. A standby takes over if these stop, and this can wait for a transaction. Where one
+    /// may be long, use [`Self::beat`] instead.
     pub fn tick(&self) {
         self.step(CopiesCore::tick);
+    }
+
+    /// Like [`Self::tick`], but it never waits for the volume. If it returns true, have the thread that reads the
+    /// main links call [`Self::catch_up`].
+    #[must_use]
+    pub fn beat(&self) -> bool {
+        self.0.upgrade().is_some_and(|shared| shared.beat())
+    }
+
+    /// Tells the volume what [`Self::beat`] has left for it.
+    pub fn catch_up(&self) {
+        self.step(|_| {});
     }
 }

@@ -22,6 +22,10 @@ pub(super) struct OwnerPresence {
     pub silences: LinkSilences,
     /// A standby watches each, or it would not have missed the owner.
     watched: StoreSet,
+    /// Each has stood in, and has not said since that it keeps no copy.
+    stood_in: StoreSet,
+    /// A store that is out of reach may have the head, though it is not known to hold the volume.
+    may_have_spread: bool,
     /// Both count from the last ack too.
     ticks_since_defence: u8,
     ticks_since_reading: u8,
@@ -35,12 +39,15 @@ impl OwnerPresence {
             stand_ins: SpareCalls::new(),
             silences: LinkSilences::default(),
             watched: StoreSet::default(),
+            stood_in: StoreSet::default(),
+            may_have_spread: true,
             ticks_since_defence: 0,
             ticks_since_reading: 0,
         }
     }
 
-    pub fn note_ack(&mut self) {
+    pub fn note_ack(&mut self, links: &GroupLinks) {
+        self.may_have_spread = self.misses_a_holder(links);
         (self.ticks_since_defence, self.ticks_since_reading) = (0, 0);
     }
 
@@ -58,9 +65,22 @@ impl OwnerPresence {
         links.all().without(links.those(|it| !it.is_holder).without(self.watched))
     }
 
-    /// Stores in two zones that it cannot reach may be a standby's grounds. Any spare among them may stand in.
+    pub fn note_keeps(&mut self, store: u8, is_holder: bool) {
+        self.stood_in.set(store, is_holder);
+    }
+
+    fn misses_a_holder(&self, links: &GroupLinks) -> bool {
+        let empty_spares = links.those(|it| !it.is_home).without(self.stood_in);
+        !links.all().without(empty_spares).without(links.linked()).is_empty()
+    }
+
+    /// Stores in two zones that it cannot reach may be a standby's grounds, if they can have the head. A spare gets that
+    /// from a holder, so once every holder is within reach, one write leaves the others behind. No more are made, since a
+    /// recovery that loses one stops the volume.
     pub fn defend(&mut self, links: &mut GroupLinks) {
+        self.may_have_spread |= self.misses_a_holder(links);
         if self.ticks_since_defence >= DEFENCE_TICKS
+            && (self.may_have_spread || Bug::OwnerDefendsAgainstEmptySpares.is_planted())
             && links.span_two_zones(links.all().without(links.linked()))
             && self.is_fit(links)
             && !Bug::OwnerNeverDefends.is_planted()

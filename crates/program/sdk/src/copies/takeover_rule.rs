@@ -34,6 +34,8 @@ const ROLL_CALL_TICKS: u32 = 4;
 const START_TICKS: u32 = 3;
 /// Receipts of this age are asked for again, since the stores keep that head's files for only ten seconds.
 const STALE_TICKS: u32 = 24;
+/// While a holder misses the owner, spares that kept no copy are asked again this often.
+const EMPTY_TICKS: u32 = 20;
 
 #[derive(Default)]
 pub(super) struct TakeoverRule {
@@ -207,6 +209,13 @@ impl TakeoverRule {
         // A spare of release 0.7 does not say that it stands in.
         if self.wary_ticks == TRIAL_TICKS || self.undecided_ticks > TRIAL_TICKS {
             self.add_watched(links.all(), links);
+        }
+        let is_missed = !self.those(|word| word.is_vacant).without(self.empty).is_empty();
+        if self.undecided_ticks >= EMPTY_TICKS
+            && is_missed
+            && !Bug::SpareStaysEmptyForEver.is_planted()
+        {
+            self.empty = StoreSet::default();
         }
         let empty = search.map(|it| it.lacking(Shortfall::Spare)).unwrap_or_default();
         empty.iter().for_each(|store| self.empty.set(store, true));

@@ -147,9 +147,14 @@ impl ServingStore {
             && bare.ownership.course == Course::Serve
             && bare.ownership.acked() >= bare.ownership.taken
             && self.log.rule(&self.store).rewrite_fits();
-        if shows_life || self.log.wants_a_record(&self.store, &bare.ownership) {
+        let is_wanted = self.log.wants_a_record(&self.store, &bare.ownership);
+        if shows_life || is_wanted {
             self.write(Changes::default(), bare);
-            bare.demand_confirmation();
+            if is_wanted {
+                bare.demand_confirmation();
+            } else {
+                bare.ownership.sign_of_life = bare.ownership.taken;
+            }
             self.log.drive(&bare.ownership, &mut self.store, &mut bare.outputs);
         }
         let ownership = &mut bare.ownership;
@@ -168,9 +173,9 @@ impl ServingStore {
         {
             self.log.close(&mut bare.outputs);
         }
-        // Nothing that was acked rests on a proof, so stores that are away must not fail a close.
-        self.log.is_idle()
-            || self.has_copies && self.log.is_proving() && ownership.has_waited_for_proof()
+        // Nothing that was acked rests on a proof or a sign of life, so stores that are away must not fail a close.
+        let can_be_left = self.log.is_proving() || ownership.awaited() < ownership.taken;
+        self.log.is_idle() || self.has_copies && can_be_left && ownership.has_waited_for_proof()
     }
 
     /// No record of the old epoch can be acked any more. So unless the head has all that was done, the state is
@@ -249,6 +254,8 @@ impl ServingStore {
                 // No call may be waiting, to have the advance sent.
                 if self.healing.is_some() {
                     bare.demand_confirmation();
+                } else if bare.ownership.taken == bare.ownership.sign_of_life {
+                    bare.ask_who_owns();
                 }
             }
             Ok(_) => {}

@@ -50,6 +50,8 @@ pub(crate) struct Ownership {
     pub(super) course: Course,
     /// The counter of the last write that was taken.
     pub taken: u64,
+    /// The counter of the last empty write that only shows standbys that it lives.
+    pub(super) sign_of_life: u64,
     /// Somebody waits to hear of this instance's end.
     pub is_watched: bool,
     /// The cell of the last handshake came from a recovery.
@@ -182,6 +184,14 @@ impl Ownership {
         self.watermarks.acked
     }
 
+    /// The last write that a call has to wait for. A sign of life changes nothing, so no call waits for its stores.
+    pub(super) fn awaited(&self) -> u64 {
+        let is_spared = self.taken == self.sign_of_life
+            && self.synced.is_empty()
+            && !Bug::ReadWaitsForASignOfLife.is_planted();
+        if is_spared { self.acked() } else { self.taken }
+    }
+
     /// A claim jumps over one window, so a counter past this one could label two states.
     pub fn window_end(&self) -> u64 {
         self.mesh_counter() + WINDOW
@@ -222,7 +232,7 @@ impl Ownership {
 
     /// Whether every call that was taken has its answer.
     pub(super) fn is_settled(&self) -> bool {
-        self.demanded.is_none_or(|serial| self.watermarks.cover(self.taken, serial))
+        self.demanded.is_none_or(|serial| self.watermarks.cover(self.awaited(), serial))
     }
 
     pub(super) fn has_failed(&self) -> bool {
@@ -249,7 +259,9 @@ impl Ownership {
         self.has_become_idle |= self.busy_ticks == 1;
         self.busy_ticks -= u8::from(self.counts_to_idle());
         let is_ending = self.course != Course::Serve && self.is_settled();
-        self.settled_ticks = if is_ending { self.settled_ticks.saturating_add(1) } else { 0 };
+        // Stores that are away prompt a question to the mesh each second, which must not restart the count.
+        let counted = if self.acked() < self.awaited() { 0 } else { self.settled_ticks };
+        self.settled_ticks = counted.saturating_add(is_ending.into());
         if let Some(failure) = self.failure.as_mut().filter(|it| it.unconfirmed.is_none()) {
             failure.ticks_left = failure.ticks_left.saturating_sub(1);
         }
@@ -274,7 +286,7 @@ impl Ownership {
                 Ok(())
             };
         }
-        self.demanded.take_if(|serial| self.watermarks.cover(self.taken, *serial));
+        self.demanded = self.demanded.filter(|_| !self.is_settled());
         match (self.demanded, self.course) {
             (Some(serial), _) => self.ask(serial, channel, out),
             (None, Course::Serve) if self.is_watched => {
@@ -309,7 +321,7 @@ impl Ownership {
             }
             None => (Command::Head, self.advanced),
         };
-        let only_reads_wait = counter == self.taken && channel.next_serial() <= demanded;
+        let only_reads_wait = counter == self.awaited() && channel.next_serial() <= demanded;
         let healing_waits = Some(channel.next_serial()) <= self.inquiry;
         if channel.ask(command, counter > self.advanced || only_reads_wait || healing_waits, out) {
             self.advanced = counter;

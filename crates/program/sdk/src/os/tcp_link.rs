@@ -3,6 +3,7 @@
 //! A caller that blocks does the reading in that thread's place, so its reply wakes nobody else.
 
 use super::store_sockets::StoreSockets;
+use crate::copies::StoreInbox;
 use crate::driver::sleep_until;
 use crate::signals::with_signals_blocked;
 use crate::{CHECK_INTERVAL, Inbox, Link, TICK};
@@ -61,6 +62,8 @@ struct Wire {
     connect_at: Option<Instant>,
     tick_at: Option<Instant>,
     alarm_at: Option<Instant>,
+    /// The beats' thread has left something for the volume.
+    must_catch_up: bool,
     dropped: bool,
 }
 
@@ -124,6 +127,17 @@ impl TcpLink {
         let stores = Arc::new(StoreSockets::new(self.0.sockets.try_clone()?));
         self.0.stores.set(Arc::downgrade(&stores)).map_err(|_| ErrorKind::AlreadyExists)?;
         Ok(stores)
+    }
+
+    /// Has the link's thread call [`StoreInbox::catch_up`].
+    pub(super) fn stores_bell(&self) -> impl Fn() + Send + use<> {
+        let link = Arc::downgrade(&self.0);
+        move || {
+            if let Some(link) = link.upgrade() {
+                link.wire().must_catch_up = true;
+                link.wake_pump();
+            }
+        }
     }
 }
 
@@ -231,6 +245,11 @@ impl Shared {
             }
             if self.wire().alarm_at.take_if(|at| *at <= now).is_some() {
                 self.tell(Inbox::ring);
+            }
+            if std::mem::take(&mut self.wire().must_catch_up)
+                && let Some(stores) = self.stores.get().and_then(Weak::upgrade)
+            {
+                stores.inbox.get().map(StoreInbox::catch_up);
             }
             if check_at <= now {
                 check_at = now + CHECK_INTERVAL;

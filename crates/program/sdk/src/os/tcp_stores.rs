@@ -63,10 +63,13 @@ impl TcpStores {
         addresses: StoreAddresses,
     ) -> io::Result<Self> {
         let (beats, inboxes) = mpsc::channel::<StoreInbox>();
+        let ask_to_catch_up = link.stores_bell();
         let beat = move || {
             let Ok(inbox) = inboxes.recv() else { return };
             while let Err(RecvTimeoutError::Timeout) = inboxes.recv_timeout(BEAT_INTERVAL) {
-                inbox.tick();
+                if inbox.beat() {
+                    ask_to_catch_up();
+                }
             }
         };
         with_signals_blocked(|| tallyguard_io::spawn("volume-beats", beat))?;

@@ -1,6 +1,7 @@
 //! The SDK from outside: its state machine under a seeded scheduler, and its handles on threads.
 
 mod batches;
+mod beats;
 mod busy_owners;
 mod clones;
 mod crashes;

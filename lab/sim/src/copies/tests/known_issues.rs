@@ -18,3 +18,12 @@ fn known_issue_a_move_to_a_cell_that_was_once_recovered_makes_no_boot_need_two_w
         world.boot(second).map(drop)
     });
 }
+
+#[test]
+#[should_panic = "no boot"]
+fn known_issue_a_recovery_that_loses_only_empty_records_stops_no_volume() {
+    holds_on_six(&[], "", |world| {
+        let [_, second, third] = world.homes();
+        world.recover_behind_an_outage_of([second, (third + 3) % 6])
+    });
+}

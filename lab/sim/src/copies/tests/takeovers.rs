@@ -61,6 +61,20 @@ impl CopiesWorld {
         (host % 3..self.hosts.len()).step_by(3).for_each(|lost| self.cut_power(lost, FOR_GOOD));
     }
 
+    /// The first home's owner idles while these stores are down, and a recovery loses the end of that time.
+    pub(super) fn recover_behind_an_outage_of(&mut self, stores: [usize; 2]) -> Checked {
+        let host = self.homes()[0];
+        let owner = self.write_alone(host)?;
+        stores.into_iter().for_each(|it| self.stop_store(it, self.now + ms(8000)));
+        self.run_for(ms(3000))?;
+        let old = self.mesh.record;
+        self.run_for(ms(8000))?;
+        self.kill(owner);
+        self.expects_an_alarm = true;
+        self.recover(old);
+        self.boot(host).map(drop)
+    }
+
     /// Its requests reach the stores no sooner than this.
     fn hold_up_links(&mut self, program: usize, time: Duration) {
         let (host, until) = (self.programs[program].host, self.now + time);
@@ -171,17 +185,98 @@ fn no_standby_fences_an_owner_whose_head_moves() {
 }
 
 #[test]
-fn an_idle_owner_writes_only_while_it_misses_stores_in_two_zones() {
-    holds_on_six(&[], "", |world| {
+fn an_idle_owner_writes_only_while_it_misses_stores_in_two_zones_and_a_holder_among_them() {
+    holds_on_six(&[Bug::OwnerDefendsAgainstEmptySpares], "it wrote", |world| {
         let (_, host) = world.serve_idly()?;
-        let mut writes = Vec::new();
-        for home in world.other_homes(host) {
+        let (homes, mut writes) = (world.other_homes(host), Vec::new());
+        for store in [(homes[0] + 3) % 6, (homes[1] + 3) % 6, homes[0]] {
             let before = world.mesh.record.counter;
-            world.stop_store((home + 3) % 6, FOR_GOOD);
+            world.stop_store(store, FOR_GOOD);
             world.run_for(ms(10_000))?;
             writes.push(world.mesh.record.counter - before);
         }
-        if matches!(writes[..], [0, 9..=16]) { Ok(()) } else { Err(format!("it wrote {writes:?}")) }
+        match writes[..] {
+            [0, 0, 9..=16] => Ok(()),
+            _ => Err(format!("it wrote {writes:?}")),
+        }
+    });
+}
+
+#[test]
+fn stopped_spares_leave_a_recovery_from_old_logs_nothing_to_lose() {
+    holds_on_six(&[Bug::OwnerDefendsAgainstEmptySpares], "no boot", |world| {
+        let [_, second, third] = world.homes();
+        world.recover_behind_an_outage_of([(second + 3) % 6, (third + 3) % 6])
+    });
+}
+
+/// The owner has never heard of those copies, and only a write puts them out of date.
+#[test]
+fn a_new_owner_keeps_its_place_beside_two_stand_ins_that_it_has_never_reached() {
+    holds_on_six(&[Bug::OwnerNeverDefends], DEPOSED, |world| {
+        let [host, others @ ..] = world.homes();
+        let (earlier, spares) = (world.write_alone(host)?, others.map(|it| (it + 3) % 6));
+        for (home, spare) in others.into_iter().zip(spares) {
+            world.stop_store(home, FOR_GOOD);
+            world.run_until("a stand-in", PATIENCE, |it| it.holds(spare, it.mesh.record.digest))?;
+            world.cut(spare, home, FOR_GOOD);
+            world.stores.start(world.now, home);
+        }
+        world.run_for(ms(5000))?;
+        world.kill(earlier);
+        for other in (0..6).filter(|it| !spares.contains(it)) {
+            spares.into_iter().for_each(|it| world.cut(it, other, FOR_GOOD));
+        }
+        let owner = world.boot(host)?;
+        world.launch(spares[0], Purpose::Standby);
+        world.expect_to_keep(owner)
+    });
+}
+
+#[test]
+fn an_idle_owner_reads_and_closes_while_its_sign_of_life_waits_for_two_lost_zones() {
+    holds_on_six(&[Bug::ReadWaitsForASignOfLife], "a read", |world| {
+        let [host, others @ ..] = world.homes();
+        let owner = world.write_alone(host)?;
+        world.run_for(ms(3000))?;
+        // It reaches the last home's store, whose disk takes nothing.
+        world.stores.stall_disk(others[1], FOR_GOOD);
+        world.stop_store((others[1] + 3) % 6, FOR_GOOD);
+        world.lose_the_zone_of(others[0]);
+        world.run_until("an empty record", PATIENCE, |it| it.programs[owner].is_logging)?;
+        world.lose_the_zone_of(others[1]);
+        for _ in 0..3 {
+            world.run_for(ms(2000))?;
+            world.read_a_key(owner);
+            world.run_until("a read", ms(50), |it| it.programs[owner].calls.is_empty())?;
+        }
+        if let Some(failed) = world.history.iter().find(|it| it.error.is_some()) {
+            return Err(format!("a call failed: {failed:?}"));
+        }
+        // No other script closes a volume, so the audit would take that end for a fault.
+        world.expects_an_alarm = true;
+        world.drive(owner, |it| _ = it.instance.close());
+        world.run_until("a close", ms(3000), |it| it.programs[owner].ended.is_some())?;
+        match &world.programs[owner].ended {
+            Some(tallyguard_sdk::Error::Closed) => Ok(()),
+            other => Err(format!("it ended with {other:?}")),
+        }
+    });
+}
+
+#[test]
+fn a_standby_takes_over_once_old_spares_stand_in_which_had_no_copy_when_it_first_asked() {
+    holds_on_six(&[Bug::SpareStaysEmptyForEver], "a takeover", |world| {
+        world.old.stores = [true; 6];
+        let [host, stopped, last] = world.homes();
+        let owner = world.write_alone(host)?;
+        world.launch(last, Purpose::Standby);
+        world.run_for(ms(4000))?;
+        world.stop_store(stopped, FOR_GOOD);
+        world.cut_power(host, FOR_GOOD);
+        let spare = (stopped + 3) % 6;
+        world.run_until("a stand-in", PATIENCE, |it| it.holds(spare, it.mesh.record.digest))?;
+        world.run_until("a takeover", ms(12_000), |it| it.owner().is_some_and(|it| it != owner))
     });
 }
 
