@@ -39,11 +39,19 @@ fn kv_in_a_container(mesh: &Mesh, flags: &[&str]) -> Process {
 
 /// The container first runs `steps`, in which `"$@"` is the same launch.
 fn kv_after(mesh: &Mesh, steps: &str, flags: &[&str]) -> Process {
-    let script =
-        &format!(r#"mkdir -p disk inside && mount --bind disk inside && {steps} && exec "$@""#);
+    kv_at(
+        mesh,
+        "inside",
+        &format!("mkdir -p disk inside && mount --bind disk inside && {steps}"),
+        flags,
+    )
+}
+
+fn kv_at(mesh: &Mesh, disk: &str, steps: &str, flags: &[&str]) -> Process {
+    let script = &format!(r#"{steps} && exec "$@""#);
     let mut command = container();
     command.current_dir(mesh.scratch("")).args(["sh", "-c", script, "sh", BINARY]);
-    command.args(["run", "kv", "--volume=a", "--disk=inside", "--timeout=60", "--mesh"]);
+    command.args(["run", "kv", "--volume=a", "--disk", disk, "--timeout=60", "--mesh"]);
     Process::spawn(command.arg(&mesh.dir).args(flags))
 }
 
@@ -72,6 +80,16 @@ fn it_acks_nothing_more_once_the_machine_has_replaced_what_is_bound_there() {
 
 #[test]
 fn nor_once_the_machine_has_mounted_another_disk_there() {
+    mount_another_disk_at("");
+}
+
+#[test]
+fn nor_if_the_container_has_bound_a_folder_above_it() {
+    mount_another_disk_at("volume a");
+}
+
+/// The volume is at that path in what the container has bound.
+fn mount_another_disk_at(within: &str) {
     if run(container().arg("true")).code != Some(0) {
         return eprintln!("SKIPPED a test of a container: `unshare` cannot make one here");
     }
@@ -90,7 +108,8 @@ fn nor_once_the_machine_has_mounted_another_disk_there() {
     ]);
     dev.arg("--dir").arg(&mesh.dir).env("TALLYGUARD_PLATFORM_DIR", mesh.scratch("sockets"));
     let machine = Process::spawn(&mut dev).expect_ready();
-    let mut kv = Program::of(kv_in_a_container(&mesh, SOCKETS)).booted();
+    let bind = "mkdir -p disk/other inside && mount --bind disk inside";
+    let mut kv = Program::of(kv_at(&mesh, &format!("inside/{within}"), bind, SOCKETS)).booted();
     let mount = |words: &[&str], at: &str| {
         let mut mount = Command::new("nsenter");
         mount.args(["--preserve-credentials", "--user", "--mount", "--target"]);
@@ -98,9 +117,10 @@ fn nor_once_the_machine_has_mounted_another_disk_there() {
             .ok();
     };
     mount(&["-t", "tmpfs", "none"], "inside");
+    mount(&["-t", "tmpfs", "none"], "disk/other");
     mount(&["--bind", mesh.scratch("disk").to_str().unwrap()], "disk");
     kv.put("key", "acked");
-    mount(&["-t", "tmpfs", "none"], "disk");
+    mount(&["-t", "tmpfs", "none"], &format!("disk/{within}"));
     assert_eq!(kv.call(json!({"op": "put", "key": "key", "value": "lost"}))["error"], "io");
 }
 
@@ -115,6 +135,23 @@ fn a_second_launch_in_one_container_notices_a_replaced_directory() {
     let third = Program::of(third);
     assert!(third.boot.to_string().contains("restart the container"), "{}", third.boot);
     Program::of(kv_in_a_container(&mesh, SOCKETS)).booted().put("a", "acked");
+}
+
+#[test]
+fn so_it_does_if_the_container_has_the_machines_own_path() {
+    let Some((_dev, mesh)) = mesh_with_sockets() else { return };
+    if kernel_is_before_6_8() {
+        return eprintln!("SKIPPED a test of a second launch: mounts have no unique ids here");
+    }
+    let bind = "mkdir -p srv/disk machines && mount --bind srv machines && mount -t tmpfs none srv \
+                && mkdir srv/disk && mount --bind machines/disk srv/disk";
+    let launch = r#""$@" < /dev/null > /dev/null"#;
+    let steps = format!("{bind} && {launch} && {launch}");
+    let third =
+        kv_at(&mesh, "srv/disk", &format!("{steps} && (cd machines && {REPLACE})"), SOCKETS);
+    let third = Program::of(third);
+    assert!(third.boot.to_string().contains("restart the container"), "{}", third.boot);
+    Program::of(kv_at(&mesh, "srv/disk", &steps, SOCKETS)).booted().put("a", "acked");
 }
 
 #[test]

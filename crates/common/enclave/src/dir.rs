@@ -1,11 +1,11 @@
 //! An enclave's one directory. The host owns it, and may fill it with traps.
 
-use crate::mount_source::MountSource;
+use crate::mount_source::{MountSource, path_of};
 use rustix::fs::{AtFlags, CWD, FlockOperation, Mode, OFlags, StatxFlags};
 use rustix::io::Errno;
 use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -344,11 +344,6 @@ fn look_up(start: impl AsFd, path: &Path) -> Result<(FileId, u64), Errno> {
     let found = rustix::fs::statx(start, path, flags, StatxFlags::INO | StatxFlags::SIZE)?;
     let device = (found.stx_dev_major, found.stx_dev_minor);
     Ok((FileId { device, inode: found.stx_ino }, found.stx_size))
-}
-
-/// The kernel follows a directory through renames, and marks the path once it is deleted.
-fn path_of(dir: &OwnedFd) -> io::Result<PathBuf> {
-    std::fs::read_link(format!("/proc/self/fd/{}", dir.as_raw_fd()))
 }
 
 /// A name of one component cannot lead out of the directory.

@@ -1,7 +1,8 @@
 //! Where the mount that holds a directory comes from, as its host's `mountinfo` and the machine's say.
 //!
 //! A path in a container keeps its text when the machine renames what is bound there, or mounts another disk in
-//! its place. Only those tables show it.
+//! its place. Only those tables show it. The rule is that a directory is in place for as long as the path that the
+//! machine had for it still leads to it.
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{AtFlags, StatxFlags, statx};
@@ -10,8 +11,8 @@ use std::collections::BTreeSet;
 use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Seek};
-use std::os::fd::{AsFd, BorrowedFd};
-use std::os::unix::ffi::OsStrExt;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
@@ -25,10 +26,13 @@ pub(crate) struct MountSource {
     origin: Mutex<MountOrigin>,
 }
 
-/// Where a mount came from when it was first seen. It has no open table, which would keep a container's mounts busy.
+/// Where a directory came from when it was first seen. It has no open table, which would keep a container's mounts busy.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct MountOrigin {
     bound: MountLine,
+    /// The directory's path in that mount.
+    #[serde(serialize_with = "put_path", deserialize_with = "take_path")]
+    within: PathBuf,
     machines: Option<MachinesPath>,
 }
 
@@ -43,7 +47,7 @@ struct MountLine {
     point: PathBuf,
 }
 
-/// Where the machine has what is bound.
+/// Where the machine has the directory.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 struct MachinesPath {
     #[serde(serialize_with = "put_path", deserialize_with = "take_path")]
@@ -61,6 +65,20 @@ fn put_path<S: Serializer>(path: &Path, to: S) -> Result<S::Ok, S::Error> {
 
 fn take_path<'de, D: Deserializer<'de>>(from: D) -> Result<PathBuf, D::Error> {
     OsString::deserialize(from).map(PathBuf::from)
+}
+
+/// The kernel follows a directory through renames, and marks the path once it is deleted.
+pub(crate) fn path_of(dir: impl AsFd) -> io::Result<PathBuf> {
+    std::fs::read_link(format!("/proc/self/fd/{}", dir.as_fd().as_raw_fd()))
+}
+
+/// As the tables write it.
+fn escaped(path: &Path) -> PathBuf {
+    let bytes = path.as_os_str().as_bytes().iter().flat_map(|&byte| match byte {
+        b' ' | b'\t' | b'\n' | b'\\' => format!("\\{byte:03o}").into_bytes(),
+        _ => vec![byte],
+    });
+    OsString::from_vec(bytes.collect()).into()
 }
 
 impl MountSource {
@@ -85,9 +103,27 @@ impl MountOrigin {
 
     /// None if the mount is not in its host's table.
     pub fn of(dir: impl AsFd, [hosts, machines]: &[File; 2]) -> io::Result<Option<Self>> {
-        let id = statx(dir, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID)?.stx_mnt_id;
+        let id = statx(&dir, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID)?.stx_mnt_id;
         let Some(bound) = MountLine::with_id(hosts, id)? else { return Ok(None) };
-        Ok(Some(Self { machines: MachinesPath::of(&bound, machines)?, bound }))
+        let path = escaped(&path_of(dir)?);
+        // The table of a host in a chroot has other paths.
+        let within = path.strip_prefix(&bound.point).unwrap_or(Path::new(""));
+        Self::at(bound, within.into(), machines).map(Some)
+    }
+
+    fn at(bound: MountLine, within: PathBuf, machines: &File) -> io::Result<Self> {
+        let machines = MachinesPath::of(&bound.narrowed_to(&within), machines)?;
+        Ok(Self { bound, within, machines })
+    }
+
+    /// That of the top directory of its mount.
+    pub fn of_its_mount(&self, [_, machines]: &[File; 2]) -> io::Result<Self> {
+        Self::at(self.bound.clone(), PathBuf::new(), machines)
+    }
+
+    /// The directory's path in its mount.
+    pub fn within(&self) -> &Path {
+        &self.within
     }
 
     /// It reads the machine's table only if that `has_changed`.
@@ -100,7 +136,7 @@ impl MountOrigin {
         let is_renamed = |now: MountLine| now.root != self.bound.root;
         let is_replaced = self.machines.as_mut().map(|path| {
             path.is_in_question |= has_changed;
-            path.is_replaced(&self.bound, machines)
+            path.is_replaced(&self.bound.narrowed_to(&self.within), machines)
         });
         Ok(is_replaced.unwrap_or(Ok(false))?
             || MountLine::with_id(hosts, self.bound.id)?.is_some_and(is_renamed))
@@ -124,6 +160,11 @@ impl MountLine {
         Self::all(table)?.find(|line| line.as_ref().ok().is_none_or(|it| it.id == id)).transpose()
     }
 
+    /// The line that a bind of just that directory would have.
+    fn narrowed_to(&self, within: &Path) -> Self {
+        Self { root: self.root.join(within), point: self.point.join(within), ..self.clone() }
+    }
+
     /// Where this mount shows what `bound` does, if it has that.
     fn path_to(&self, bound: &Self) -> Option<PathBuf> {
         let within = bound.root.strip_prefix(&self.root).ok()?;
@@ -135,7 +176,9 @@ impl MachinesPath {
     /// None if only the container has that file system.
     fn of(bound: &MountLine, table: &File) -> io::Result<Option<Self>> {
         let lines = MountLine::all(table)?.collect::<io::Result<Vec<_>>>()?;
-        let Some(path) = lines.iter().find_map(|line| line.path_to(bound)) else { return Ok(None) };
+        // The machine may show it at several, and the one that the host uses too is surely meant.
+        let paths = lines.iter().filter_map(|line| line.path_to(bound));
+        let Some(path) = paths.min_by_key(|it| *it != bound.point) else { return Ok(None) };
         let found = Self { path, beneath: BTreeSet::new(), is_in_question: false };
         Ok(Some(Self { beneath: found.mounts_along(bound, table)?.1, ..found }))
     }
