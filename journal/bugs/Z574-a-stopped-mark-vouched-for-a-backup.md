@@ -22,6 +22,6 @@ The name is not hidden, since `cp backup/* store` skips the history and still pu
 
 **Test.** `a_running_stores_backup_is_a_new_disk_even_if_it_is_restored_in_place` and `a_backup_is_a_new_disk_however_cp_restores_it_over_a_killed_or_a_stopped_store`.
 
-**Cost.** One more file, and one `fstat` of it each second. A store's directory counts as new if the owner, mode or links of those files change while it is down, so each volume must then be launched once before the count passes.
+**Cost.** One more file, and one `fstat` of it each second. A store's directory counts as new if the owner, mode or links of those files change, so each volume must then be launched once before the count passes.
 
 **What its tester tried,** before the seal. Its script passes. The count stayed clean after each of six stores was killed, and after each was stopped and copied to a new directory.

@@ -31,6 +31,18 @@ impl VolumeHistory {
         Self { kept_since, ..Self::default() }
     }
 
+    /// The files may have been replaced. What the mesh has acked stays true.
+    pub fn on_a_new_disk(&self, kept_since: u64) -> Self {
+        Self { acked: self.acked, ..Self::since(kept_since) }
+    }
+
+    /// It says whether that is news.
+    pub fn note_ack(&mut self, acked: u64) -> bool {
+        let before = self.acked;
+        self.acked = before.max(acked);
+        self.acked > before
+    }
+
     /// Takes a head that was asked for at `asked_at` or later, and the counter of any record that has
     /// disappeared. It says whether the change is worth saving.
     pub fn note(&mut self, head: &Record, asked_at: Option<u64>, lost: Option<u64>) -> bool {
@@ -43,8 +55,7 @@ impl VolumeHistory {
         }
         self.lasted_until = asked_at.or(self.lasted_until);
         self.first_counter.get_or_insert(head.counter);
-        let is_new_ack = counter_of(head.digest) > self.acked;
-        self.acked = self.acked.max(counter_of(head.digest));
+        let is_new_ack = self.note_ack(counter_of(head.digest));
         self.note_loss(lost) || is_new_epoch || is_new_ack
     }
 

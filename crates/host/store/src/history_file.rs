@@ -4,7 +4,7 @@
 //!
 //! Only two things show that a directory is the one that gave the store's receipts: the very files that the store last
 //! wrote, with nothing copied over them, or a copy of a history that an orderly stop has closed by renaming it. Any
-//! other directory counts as a new disk.
+//! other directory counts as a new disk, and keeps only the acks that its history has noted.
 
 use crate::dir_shelf::LABEL;
 use crate::history::VolumeHistory;
@@ -16,7 +16,8 @@ use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
-use std::sync::mpsc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant, SystemTime};
 use tallyguard_copies::{HeadPosition, ReceiptReport};
 use tallyguard_enclave::Dir;
@@ -58,6 +59,17 @@ type SealStamp = (i64, i64);
 
 fn change_time_of_the_seal(dir: &Dir) -> io::Result<SealStamp> {
     dir.open(SEAL)?.metadata().map(|it| (it.ctime(), it.ctime_nsec()))
+}
+
+/// A failure to look proves nothing.
+fn is_seal_broken(dir: &Dir, stamp: SealStamp) -> bool {
+    change_time_of_the_seal(dir)
+        .map_or_else(|it| it.kind() == ErrorKind::NotFound, |it| it != stamp)
+}
+
+fn read_history(file: &File) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    file.take(MAX_LENGTH).read_to_end(&mut bytes).map(|_| bytes)
 }
 
 /// Keeps a seal that is there, so that a crash leaves the old history in force.
@@ -137,6 +149,26 @@ impl Histories {
         Self { kept_since: now(), volumes: HashMap::new() }
     }
 
+    /// For a directory that counts as a new disk. An old history can only understate an ack.
+    fn begun_with_the_acks_in(dir: &Dir) -> Self {
+        let mut histories = Self::begun_now();
+        for name in [HISTORY, CLOSED] {
+            let bytes = dir.open(name).and_then(|it| read_history(&it)).unwrap_or_default();
+            let mut old = Self::begun_now();
+            HistoryEntry::all_in(&bytes).for_each(|entry| old.apply(entry));
+            for (id, old) in old.volumes.into_iter().filter(|it| !has_lost_its_label(dir, it.0)) {
+                let new = VolumeHistory::since(histories.kept_since);
+                histories.volumes.entry(id).or_insert(new).note_ack(old.acked);
+            }
+        }
+        histories
+    }
+
+    fn begin_again(&mut self, kept_since: u64) {
+        self.kept_since = kept_since;
+        self.volumes.values_mut().for_each(|it| *it = it.on_a_new_disk(kept_since));
+    }
+
     /// It also gives the file's name, and fails unless the directory shows that it has been kept.
     fn read(dir: &Dir) -> io::Result<(Self, &'static str)> {
         let (file, name) = match (dir.open_if_regular(HISTORY)?, dir.open_if_regular(CLOSED)?) {
@@ -145,8 +177,7 @@ impl Histories {
             (None, None) => return Err(io::Error::new(ErrorKind::NotFound, "it has no history")),
             (Some(_), Some(_)) => return Err(io::Error::other("another was copied over it")),
         };
-        let mut bytes = Vec::new();
-        (&file).take(MAX_LENGTH).read_to_end(&mut bytes)?;
+        let bytes = read_history(&file)?;
         let mut entries = HistoryEntry::all_in(&bytes);
         let Some(HistoryEntry::Directory { kept_since, file: identity, seal }) = entries.next()
         else {
@@ -168,6 +199,10 @@ impl Histories {
 
     fn apply(&mut self, entry: HistoryEntry) {
         match entry {
+            // It was on its way when the seal broke.
+            HistoryEntry::Volume(id, Some(history)) if history.kept_since < self.kept_since => {
+                self.volumes.insert(id, history.on_a_new_disk(self.kept_since));
+            }
             HistoryEntry::Volume(id, Some(history)) => _ = self.volumes.insert(id, history),
             HistoryEntry::Volume(id, None) => _ = self.volumes.remove(&id),
             HistoryEntry::Directory { .. } => {}
@@ -198,7 +233,16 @@ impl Histories {
     }
 
     /// Runs until the store ends. It writes the whole file again if that fails, is removed or changed, or has grown long.
-    fn keep_saving(mut self, dir: &Dir, mut open: Option<SavedHistory>, changes: &HistoryChanges) {
+    /// If the seal breaks, it begins again, and puts that time in `kept_since`.
+    fn keep_saving(
+        mut self,
+        dir: &Dir,
+        mut open: Option<SavedHistory>,
+        changes: &HistoryChanges,
+        kept_since: &AtomicU64,
+    ) {
+        let mut seal =
+            open.as_ref().map(|it| it.seal).or_else(|| change_time_of_the_seal(dir).ok());
         loop {
             let (sync_at, mut is_synced) = (Instant::now() + SYNC_INTERVAL, true);
             while let Some(wait) = sync_at.checked_duration_since(Instant::now()) {
@@ -214,13 +258,21 @@ impl Histories {
                 open = open.filter(|_| append(dir, &bytes).is_ok());
                 open.iter_mut().for_each(|it| it.room = it.room.saturating_sub(1));
             }
-            let is_saved = |SavedHistory { file, room, seal }: &SavedHistory| {
+            if seal.take_if(|it| is_seal_broken(dir, *it)).is_some() {
+                tracing::warn!(
+                    "the store's seal has changed, so its directory counts as a new disk"
+                );
+                self.begin_again(now().max(self.kept_since + 1));
+                kept_since.store(self.kept_since, Relaxed);
+                open = None;
+            }
+            let is_saved = |SavedHistory { file, room, .. }: &SavedHistory| {
                 let is_linked = file.metadata().is_ok_and(|it| it.nlink() > 0);
                 let is_own = is_linked && is_as_written(file).unwrap_or(false);
-                let is_sealed = change_time_of_the_seal(dir).is_ok_and(|it| it == *seal);
-                *room > 0 && is_own && is_sealed && (is_synced || file.sync_data().is_ok())
+                *room > 0 && is_own && (is_synced || file.sync_data().is_ok())
             };
             open = open.filter(is_saved).or_else(|| self.write(dir).ok());
+            seal = seal.or(open.as_ref().map(|it| it.seal));
         }
     }
 }
@@ -235,6 +287,8 @@ type HistoryChanges = mpsc::Receiver<HistoryEntry>;
 /// The histories of a running store.
 pub(crate) struct StoreHistory {
     histories: Histories,
+    /// The saving thread moves it on if the seal breaks.
+    kept_since: Arc<AtomicU64>,
     /// The ticket and time of each volume's last question to the mesh.
     questions: HashMap<VolumeId, (u64, u64)>,
     changes: mpsc::Sender<HistoryEntry>,
@@ -243,27 +297,34 @@ pub(crate) struct StoreHistory {
 impl StoreHistory {
     /// Call it before the store gives any receipt. A disk that takes no file does not make it fail.
     pub fn open(dir: &Dir) -> io::Result<Self> {
-        // A full disk may take no new history, and the old one must not then vouch for a later copy.
-        let histories = match Histories::read(dir) {
+        let (histories, is_new) = match Histories::read(dir) {
             Ok((histories, name)) => {
                 _ = (name == CLOSED).then(|| rename_to_history(dir, CLOSED));
-                histories
+                (histories, false)
             }
             Err(why) => {
                 if dir.list()?.iter().any(|it| it.parse::<VolumeId>().is_ok()) {
                     tracing::warn!(%why, "the store's directory counts as a new disk");
                 }
-                _ = dir.remove_if_present(CLOSED).and_then(|()| dir.remove_if_present(HISTORY));
-                Histories::begun_now()
+                (Histories::begun_with_the_acks_in(dir), true)
             }
         };
         let (open, (changes, heard)) = (histories.write(dir).ok(), mpsc::channel());
-        let (saved, dir) = (histories.clone(), dir.clone());
-        tallyguard_io::spawn("history", move || saved.keep_saving(&dir, open, &heard))?;
-        Ok(Self { histories, questions: HashMap::new(), changes })
+        // A full disk may take no new history, and the old one must not then vouch for a later copy.
+        if is_new && open.is_none() {
+            _ = dir.remove_if_present(CLOSED).and_then(|()| dir.remove_if_present(HISTORY));
+        }
+        let kept_since = Arc::new(AtomicU64::new(histories.kept_since));
+        let (saved, dir, since) = (histories.clone(), dir.clone(), kept_since.clone());
+        tallyguard_io::spawn("history", move || saved.keep_saving(&dir, open, &heard, &since))?;
+        Ok(Self { histories, kept_since, questions: HashMap::new(), changes })
     }
 
-    fn of(&self, volume: VolumeId) -> VolumeHistory {
+    fn of(&mut self, volume: VolumeId) -> VolumeHistory {
+        let kept_since = self.kept_since.load(Relaxed);
+        if kept_since != self.histories.kept_since {
+            self.histories.begin_again(kept_since);
+        }
         let known = self.histories.volumes.get(&volume).copied();
         known.unwrap_or(VolumeHistory::since(self.histories.kept_since))
     }
@@ -280,13 +341,19 @@ impl StoreHistory {
         self.histories.volumes.iter().map(|(id, it)| (*id, it.acked))
     }
 
-    pub fn note_question(&mut self, volume: VolumeId, ticket: u64) {
+    /// `acked` is the last ack that the store has heard of. It is saved now, since the cell may never answer.
+    pub fn note_question(&mut self, volume: VolumeId, ticket: u64, acked: u64) {
+        let mut history = self.of(volume);
+        if history.note_ack(acked) {
+            self.change(HistoryEntry::Volume(volume, Some(history)), true);
+        }
         self.questions.insert(volume, (ticket, now()));
     }
 
     /// `lost` is the counter of a record that the store has had, and no longer has.
     pub fn note_reading(&mut self, reading: &HeadReading, lost: Option<u64>) {
-        let question = self.questions.get(&reading.volume).filter(|it| it.0 <= reading.ticket);
+        let question =
+            self.questions.get(&reading.volume).copied().filter(|it| it.0 <= reading.ticket);
         let head = match reading.head {
             ReadHead::Live(record) => record,
             ReadHead::Unborn => Record::UNBORN,
@@ -330,7 +397,9 @@ mod tests {
     /// A store's directory, which has had the volume since the time 5.
     fn used(path: &Path) {
         label(path);
-        let volumes = HashMap::from([(VOLUME, VolumeHistory::since(5))]);
+        let mut history = VolumeHistory::since(5);
+        history.note_ack(9);
+        let volumes = HashMap::from([(VOLUME, history)]);
         Histories { kept_since: 5, volumes }.write(&Dir::at(path).unwrap()).unwrap();
     }
 
@@ -338,7 +407,7 @@ mod tests {
     fn a_directory_with_no_history_is_new_though_it_has_volumes() {
         let (scratch, start) = (tempfile::tempdir().unwrap(), now());
         label(scratch.path());
-        let history = StoreHistory::open(&Dir::at(scratch.path()).unwrap()).unwrap();
+        let mut history = StoreHistory::open(&Dir::at(scratch.path()).unwrap()).unwrap();
         assert!(history.of(VOLUME).kept_since >= start);
     }
 
@@ -351,6 +420,62 @@ mod tests {
         assert_eq!(read(scratch.path()).unwrap(), 5);
         fs::remove_file(scratch.path().join(VOLUME.to_string()).join(LABEL)).unwrap();
         assert!(read(scratch.path()).unwrap() > 5);
+    }
+
+    fn open(path: &Path) -> StoreHistory {
+        StoreHistory::open(&Dir::at(path).unwrap()).unwrap()
+    }
+
+    fn write_over_the_seal(path: &Path) {
+        let stamp = || change_time_of_the_seal(&Dir::at(path).unwrap()).unwrap();
+        let before = stamp();
+        while stamp() == before {
+            fs::write(path.join(SEAL), "from a backup").unwrap();
+        }
+    }
+
+    fn eventually(mut is_so: impl FnMut() -> bool) {
+        let pause = |_: &u32| std::thread::sleep(Duration::from_millis(20));
+        assert!((0..3000).inspect(pause).any(|_| is_so()));
+    }
+
+    #[test]
+    fn a_directory_that_counts_as_a_new_disk_keeps_its_acks() {
+        for is_stopped in [false, true] {
+            let scratch = tempfile::tempdir().unwrap();
+            used(scratch.path());
+            if is_stopped {
+                close_history(scratch.path()).unwrap();
+            }
+            write_over_the_seal(scratch.path());
+            for _ in 0..2 {
+                let mut history = open(scratch.path());
+                assert_eq!(Vec::from_iter(history.acks()), [(VOLUME, 9)]);
+                assert!(history.of(VOLUME).kept_since > 5);
+            }
+        }
+    }
+
+    #[test]
+    fn a_backup_that_is_copied_over_a_running_store_makes_it_a_new_disk() {
+        let scratch = tempfile::tempdir().unwrap();
+        used(scratch.path());
+        let mut history = open(scratch.path());
+        assert_eq!(history.of(VOLUME).kept_since, 5);
+        write_over_the_seal(scratch.path());
+        eventually(|| read(scratch.path()).is_ok());
+        assert!(read(scratch.path()).unwrap() > 5);
+        assert!(history.of(VOLUME).kept_since > 5);
+        assert_eq!(Vec::from_iter(history.acks()), [(VOLUME, 9)]);
+    }
+
+    #[test]
+    fn an_ack_that_an_owner_told_of_is_saved_though_the_cell_never_answers() {
+        let scratch = tempfile::tempdir().unwrap();
+        used(scratch.path());
+        let (mut history, dir) = (open(scratch.path()), Dir::at(scratch.path()).unwrap());
+        history.note_question(VOLUME, 1, 12);
+        eventually(|| Histories::read(&dir).is_ok_and(|it| it.0.volumes[&VOLUME].acked == 12));
     }
 
     #[test]

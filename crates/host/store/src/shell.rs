@@ -467,7 +467,7 @@ impl StoreShell {
                 }
             }
             StoreOutput::ReadHead { volume, ticket } => {
-                self.history.note_question(volume.id(), ticket);
+                self.history.note_question(volume.id(), ticket, self.core.last_ack(volume.id()));
                 self.agent.reader.ask(&volume, ticket, self.now)
             }
             StoreOutput::ForgetHead(volume) => {

@@ -491,6 +491,10 @@ impl Replica {
         is_lost.then_some(self.highest_write)
     }
 
+    pub fn last_ack(&self) -> u64 {
+        self.heads.digest().map_or(0, tallyguard_layout::counter_of)
+    }
+
     /// Why the store can vouch for no head at all.
     fn trouble(&self) -> Option<Shortfall> {
         match self.stage {

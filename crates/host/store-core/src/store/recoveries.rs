@@ -9,6 +9,11 @@ impl StoreCore {
         self.around.earlier_acks = acks.into_iter().collect();
     }
 
+    /// The last write of a volume that it has heard to be acked since it started, from the mesh or the owner.
+    pub fn last_ack(&self, volume: VolumeId) -> u64 {
+        self.volumes.get(&volume).map_or(0, |it| it.last_ack())
+    }
+
     /// Tells it whether its briefing is from before a recovery. Call it before any reading of the recovered cell,
     /// and after the briefing that ends this.
     pub fn set_export_is_old(&mut self, is_old: bool) {
