@@ -10,7 +10,7 @@ The volume booted beside three true stores, and the key signed. A SIGTERM within
 
 **Fix.** Whoever next learns of that ack keeps it.
 
-- With one copy, a launch whose boot finds no proof of its head leaves one, once it has idled for a second or closes. It is a log with only a header, named by the claim's counter, and goes before the first write.
+- With one copy, a launch whose boot finds no proof of its head leaves one, once it has idled for a second or closes. It is a log with only a header, named by the claim's counter, and goes [after the first write](Z851-a-first-write-removed-the-inherited-proof.md).
   It leaves none in a volume that release 0.6 or earlier wrote last, since a launch that only reads must not change that format. The first try did, and an upgrade test failed.
   A program with its own files leaves its usual empty file.
 - With three, each store notes in its history the last write that it has read from the mesh, as it already did in memory. It reads the head at each claim, and two seconds after an owner falls silent.

@@ -83,7 +83,7 @@ pub enum DiskOp {
     /// are no longer checked. No other operation is outstanding.
     StartAfresh,
     /// Makes a log that has only its header, and syncs it. No state rests on it, so the disk need not watch it,
-    /// and a failure ends nothing. A volume with copies never asks for it.
+    /// and a failure ends nothing, but is tried again. A volume with copies never asks for it.
     LeaveProof {
         /// No other launch can use its name.
         log: FileName,

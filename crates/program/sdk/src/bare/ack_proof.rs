@@ -15,13 +15,15 @@ pub(super) struct AckProofFiles {
     key: Secret,
     /// The last write that a name proves.
     pub acked: u64,
+    /// The host has been told that the last attempt failed.
+    pub is_failing: bool,
     names: Vec<String>,
 }
 
 impl AckProofFiles {
     pub fn read(driver: &Driver, listed: &[String]) -> Result<Self, Error> {
         let key = driver.derive("tallyguard bare proof of an ack", b"")?;
-        let mut proofs = Self { key, acked: 0, names: Vec::new() };
+        let mut proofs = Self { key, acked: 0, is_failing: false, names: Vec::new() };
         for name in listed {
             let digits = name.strip_prefix("acked-").and_then(|rest| rest.split_once('-'));
             let counter = digits.and_then(|it| u64::from_str_radix(it.0, 16).ok());
@@ -44,10 +46,10 @@ impl AckProofFiles {
         if acked > self.acked {
             let (name, names) = (self.name_of(acked), dir.prepare_sync()?);
             dir.create(&name)?;
-            self.acked = acked;
-            let synced = names.sync().inspect(|()| self.remove(dir));
+            names.sync().inspect_err(|_| drop(dir.remove(&name)))?;
+            (self.acked, self.is_failing) = (acked, false);
+            self.remove(dir);
             self.names.push(name);
-            synced?;
         }
         Ok(())
     }

@@ -48,10 +48,7 @@ impl Owner {
             weak.upgrade().iter().for_each(|it| it.prove_ack(last_write(acked, epoch, inherited)));
         });
         if inherited > Some(files.proved_ack()) {
-            _ = files.driver.with_bare(|bare| {
-                bare.ownership.put_off_the_proof();
-                Ok(())
-            });
+            files.prove_when_idle();
         }
         let progress = DraftProgress { drafted: epoch, ..DraftProgress::default() };
         let _presence = files.neighbours.post(NoticeTopic::Owner { epoch }, 0).into();

@@ -151,6 +151,9 @@ impl Log {
         let stored_group = loaded.inventory.as_ref().and_then(|inventory| inventory.group);
         // A launch that only reads leaves a volume of an earlier format as it is.
         let owes_proof = group.is_none() && !boot.is_proved && loaded.inventory.is_some();
+        let is_past_the_head = |log: &FileName| log.counter > counter_of(claimed.digest);
+        let inherited_log =
+            findings.empty_logs.iter().copied().find(is_past_the_head).filter(|_| group.is_none());
         let timeout = options.timeout;
         let layers = || LayerFiles::new(spills, timeout, group.is_some(), inherited, &loaded.store);
         Self {
@@ -167,7 +170,7 @@ impl Log {
             backlog_bytes: 0,
             tip: claimed.digest,
             writer: None,
-            proofs: AckProofs::inheriting(owes_proof),
+            proofs: AckProofs::inheriting(owes_proof, inherited_log),
             listed: loaded.sources.iter().map(Source::listed).collect(),
             short_log,
             files,
@@ -279,6 +282,7 @@ impl Log {
             out.push_back(Output::Disk(Lane::Merge, op));
         }
         if self.main.is_none() && !self.backlog.is_empty() && !self.tip_is_synced {
+            self.keep_the_inherited_proof(store);
             if !self.dead.is_empty() {
                 self.remove_dead(out);
             } else if let Some(trim) = self.trims.pop() {
@@ -579,7 +583,7 @@ impl Log {
                 layers.rest_the_upkeep();
                 false
             }
-            (task, _) => !matches!(task, Some(Task::Repairing | Task::InheritedProof(_))),
+            (task, _) => !matches!(task, Some(Task::Repairing)),
         }
     }
 
@@ -624,9 +628,8 @@ impl Log {
                 Ok(!self.may_be_shared)
             }
             (Some(Task::Record), _) => Ok(true),
-            // The first record's log proves as much.
             (Some(Task::InheritedProof(log)), _) => {
-                self.dead.push(log);
+                self.note_the_inherited_proof(log);
                 Ok(false)
             }
             (Some(Task::Piece), _) => {

@@ -204,6 +204,10 @@ impl ServingStore {
             }
             return;
         }
+        if lane == Lane::Main && result.is_err() && self.log.is_leaving_an_inherited_proof() {
+            bare.ownership.put_off_the_proof();
+            return self.log.cancel(lane);
+        }
         self.healing.iter_mut().for_each(Healing::note_progress);
         let is_set_back = result.as_ref().is_err_and(|it| is_shortage(it) || outlasts(it, bare));
         if let Some(layers) = self.log.layers.as_mut().filter(|_| lane == Lane::Merge) {

@@ -46,6 +46,7 @@ pub struct Directory {
     last_removal: Mutex<Option<Instant>>,
     report: Mutex<DamageReport>,
     has_shrunk: AtomicBool,
+    has_failed_a_proof: AtomicBool,
     /// The last listing found that another instance writes here, or that a boot will need the cache for a repair.
     keeps_pages: AtomicBool,
     /// No sync follows its reads, so they go to the disk.
@@ -75,6 +76,7 @@ impl Directory {
             last_removal,
             report,
             has_shrunk: AtomicBool::new(false),
+            has_failed_a_proof: AtomicBool::new(false),
             room: DirectoryRoom::default(),
             keeps_pages: AtomicBool::new(false),
             only_verifies: false,
@@ -150,7 +152,7 @@ impl Directory {
                 return self.append_and_check(file, offset, &bytes);
             }
             DiskOp::Sync(files) => return self.sync(files),
-            DiskOp::LeaveProof { log, header } => self.leave_proof(log, &header),
+            DiskOp::LeaveProof { log, header } => self.leave_proof(log, &header)?,
             DiskOp::Repair => self.settle_inherited()?,
             DiskOp::Trim { file, length } => {
                 // It opens the file by its name, so damage can make it fail in any way.
@@ -478,17 +480,21 @@ impl Directory {
     }
 
     /// A launch that only reads must also work on a disk that is full or read-only.
-    fn leave_proof(&self, log: FileName, header: &[u8]) {
+    fn leave_proof(&self, log: FileName, header: &[u8]) -> io::Result<()> {
         let name = log.to_string();
         let left = self.dir.prepare_sync().and_then(|directory| {
             let mut file = self.dir.create(&name)?;
             let written = io::Write::write_all(&mut file, header).and_then(|()| file.sync_data());
-            written.inspect_err(|_| drop(self.dir.remove(&name)))?;
-            directory.sync()
+            written.and_then(|()| directory.sync()).inspect_err(|_| drop(self.dir.remove(&name)))
         });
-        if let Err(error) = left {
-            tell_host(format_args!("cannot leave proof of an earlier launch's last ack: {error}"));
+        if let Err(error) = &left
+            && !self.has_failed_a_proof.swap(true, Ordering::Relaxed)
+        {
+            tell_host(format_args!(
+                "cannot yet leave proof of an earlier launch's last ack: {error}"
+            ));
         }
+        left
     }
 
     /// Whether less is free than one `part` of the room that is kept for deletions.

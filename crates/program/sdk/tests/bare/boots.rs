@@ -417,6 +417,24 @@ fn a_later_launch_that_only_reads_proves_an_ack_that_had_no_proof() {
 }
 
 #[test]
+fn a_proof_that_could_not_be_left_is_tried_again() {
+    let site = Site::new();
+    let (dir, (first, _)) = (site.dir("disk"), site.open("disk").unwrap());
+    let acked = save(&first, "deleted").unwrap();
+    first.close().unwrap();
+    let proof = await_proof(&dir, acked);
+    fs::remove_file(&proof).unwrap();
+
+    let (_reader, _) = site.open("disk").unwrap();
+    // On a slow machine the first attempt may come before this, or after the pause, and succeed.
+    if fs::create_dir(&proof).is_ok() {
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        fs::remove_dir(&proof).unwrap();
+    }
+    await_proof(&dir, acked);
+}
+
+#[test]
 fn volumes_in_one_directory_remove_only_their_own_files() {
     let site = Site::new();
     let (other, _) = site.mesh.boot_bare("other", &site.dir("disk")).unwrap().open(load).unwrap();

@@ -3,11 +3,12 @@
 use crate::forgery::{entry, keyed_digest, seal_version_2};
 use crate::rig::{Content, Event, Life, Rig, VOLUME, content};
 use rand::Rng;
+use std::io::ErrorKind;
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::record::{GENERATION_SHIFT, Record, VolumeState};
 use tallyguard_sdk::instance::Purpose;
 use tallyguard_sdk::testbed::Files;
-use tallyguard_sdk::{Code, FileKind, FileName};
+use tallyguard_sdk::{Code, DiskOp, FileKind, FileName, Lane};
 
 /// Boots and verifies on `files`, against a mesh that was recovered at `head`.
 pub fn judged(rig: &mut Rig, head: Record, files: &Files) -> Result<Content, Code> {
@@ -114,6 +115,93 @@ fn a_later_launch_proves_the_last_ack_of_an_owner_that_left_no_proof() {
     }
 }
 
+fn is_proof(event: &Event) -> bool {
+    matches!(event, Event::Write(_, DiskOp::LeaveProof { .. }))
+}
+
+/// Fails the next attempt to leave a proof, as a full disk does.
+fn fail_the_proof(rig: &mut Rig, reader: usize) {
+    for _ in 0..100 {
+        while rig.step_where(|it| !is_proof(it)) {}
+        if rig.programs[reader].events.pop_if(|it| is_proof(it)).is_some() {
+            return rig.instance(reader).disk_done(Lane::Main, Err(ErrorKind::StorageFull.into()));
+        }
+        rig.instance(reader).tick();
+    }
+    panic!("it makes no further attempt");
+}
+
+#[test]
+fn a_proof_that_could_not_be_left_is_tried_again_until_the_close() {
+    for (closes, stays_full) in [(false, false), (true, false), (true, true)] {
+        let mut rig = Rig::new(0);
+        rig.options.checkpoint_after = 1 << 20;
+        let (owner, before_last) = owner_after_two_writes(&mut rig);
+        rig.kill(owner);
+        let reader = rig.boot(0).unwrap();
+        (0..2).for_each(|_| fail_the_proof(&mut rig, reader));
+        assert!(!rig.step(), "it tries again without a pause");
+        let close = closes.then(|| rig.instance(reader).close().unwrap());
+        if stays_full {
+            fail_the_proof(&mut rig, reader);
+            while rig.step_where(|it| !is_proof(it)) {}
+            assert!(!rig.step(), "a close tries for ever");
+        }
+        if let Some(close) = close {
+            rig.wait(reader, close).unwrap();
+        }
+        rig.rest();
+        let files = rig.files(0);
+        assert!(stays_full || judged(&mut rig, before_last, &files) == Err(Code::MeshBehind));
+    }
+}
+
+/// The owner rests, or else so many later launches do. The last of them writes. A crash may come at any step of that.
+fn assert_proved_throughout_a_first_write(
+    owner_rests: bool,
+    launches: usize,
+    checkpoint_after: usize,
+) {
+    let mut rig = Rig::new(0);
+    rig.options.checkpoint_after = 1 << 20;
+    let (mut owner, before_last) = owner_after_two_writes(&mut rig);
+    rig.options.checkpoint_after = checkpoint_after;
+    if owner_rests {
+        rig.rest();
+        // A real directory pads the open log.
+        rig.disks[0].visible.0.values_mut().next_back().unwrap().extend([0; 512]);
+    }
+    for _ in 0..launches {
+        rig.kill(owner);
+        owner = rig.boot(0).unwrap();
+        if !owner_rests {
+            rig.rest();
+        }
+    }
+    rig.start_put(owner, "key", "later");
+    let steps =
+        Vec::from_iter(std::iter::from_fn(|| rig.step().then(|| (rig.head(), rig.files(0)))));
+    for (head, files) in &steps {
+        let verdict = judged(&mut rig, before_last, files);
+        assert_eq!(verdict, Err(Code::MeshBehind), "the proof has gone");
+        let value = if head.digest == steps[0].0.digest { "deleted" } else { "later" };
+        assert_eq!(judged(&mut rig, *head, files), Ok(content(&[("key", value)])));
+    }
+}
+
+#[test]
+fn a_later_launchs_proof_outlasts_a_crash_in_the_first_write() {
+    for (launches, checkpoint_after) in [(1, 1 << 20), (2, 1 << 20), (1, 1), (2, 1)] {
+        assert_proved_throughout_a_first_write(false, launches, checkpoint_after);
+    }
+}
+
+#[test]
+#[should_panic = "the proof has gone"]
+fn known_issue_an_owners_proof_outlasts_a_crash_in_the_next_launchs_first_write() {
+    assert_proved_throughout_a_first_write(true, 1, 1 << 20);
+}
+
 #[test]
 fn limit_a_lost_last_write_goes_unnoticed_if_no_launch_has_outlived_its_ack() {
     let mut rig = Rig::new(0);
@@ -129,7 +217,8 @@ fn limit_a_lost_last_write_goes_unnoticed_if_no_launch_has_outlived_its_ack() {
 }
 
 #[test]
-fn that_proof_goes_with_the_next_write_and_a_launch_that_writes_at_once_leaves_none() {
+fn that_proof_goes_with_the_launch_after_the_next_write_and_a_launch_that_writes_at_once_leaves_none()
+ {
     let files_after = |rests: bool| {
         let mut rig = Rig::new(0);
         rig.options.checkpoint_after = 1 << 20;
@@ -141,6 +230,9 @@ fn that_proof_goes_with_the_next_write_and_a_launch_that_writes_at_once_leaves_n
         }
         assert_eq!(rig.files(0).0.len(), before + usize::from(rests));
         rig.put(next, "key", "later").unwrap();
+        rig.kill(next);
+        let last = rig.boot(0).unwrap();
+        rig.put(last, "key", "last").unwrap();
         Vec::from_iter(rig.files(0).0.into_keys())
     };
     assert_eq!(files_after(true), files_after(false));

@@ -391,10 +391,22 @@ impl StateFiles {
         lock(&self.proofs).acked
     }
 
+    /// If that fails, it is called again after another idle second, and at the close.
     pub fn prove_ack(&self, acked: u64) {
-        if let Err(error) = lock(&self.proofs).write(&self.at.dir, acked) {
-            tell_host(format_args!("cannot leave proof of the ack of write {acked}: {error}"));
+        let mut proofs = lock(&self.proofs);
+        let Err(error) = proofs.write(&self.at.dir, acked) else { return };
+        if !std::mem::replace(&mut proofs.is_failing, true) {
+            tell_host(format_args!("cannot yet leave proof of the ack of write {acked}: {error}"));
         }
+        drop(proofs);
+        self.prove_when_idle();
+    }
+
+    pub fn prove_when_idle(&self) {
+        _ = self.driver.with_bare(|bare| {
+            bare.ownership.put_off_the_proof();
+            Ok(())
+        });
     }
 
     pub fn remove(&self, keys: impl IntoIterator<Item = FileKey>) {

@@ -12,7 +12,8 @@ use crate::disk::{DiskOp, FileKind, FileName, Lane};
 use crate::format::file::Block;
 use crate::format::writer::RecordWriter;
 use crate::instance::Outputs;
-use crate::instance::ownership::Ownership;
+use crate::instance::ownership::{Course, Ownership};
+use crate::store::Store;
 use tallyguard_layout::{Clear, Listed, counter_of};
 use tallyguard_protocol::ids::Digest;
 
@@ -22,13 +23,25 @@ pub(super) struct AckProofs {
     proved: u64,
     /// The log up to its last write, while only proofs follow that.
     last_write: Option<Listed>,
-    /// No file proves the ack of the state that the boot found.
-    owes_inherited: bool,
+    inherited: InheritedAck,
+    /// The log with only a header that proves that ack, until the first record.
+    inherited_log: Option<FileName>,
+}
+
+/// What is owed to the ack of the state that the boot found.
+#[derive(Default, PartialEq, Eq)]
+enum InheritedAck {
+    #[default]
+    Nothing,
+    Proof,
+    /// Unless the last attempt succeeds, the next comes after an idle second, or at the close.
+    AnotherAttempt,
 }
 
 impl AckProofs {
-    pub fn inheriting(owes_inherited: bool) -> Self {
-        Self { owes_inherited, ..Self::default() }
+    pub fn inheriting(owes_inherited: bool, inherited_log: Option<FileName>) -> Self {
+        let inherited = if owes_inherited { InheritedAck::Proof } else { InheritedAck::Nothing };
+        Self { inherited, inherited_log, ..Self::default() }
     }
 
     /// A record of writes has been sealed, which names `acked`.
@@ -40,8 +53,13 @@ impl AckProofs {
 impl Log {
     /// Appends a proof if no record names the last ack. Any write that waits must be one that will get no record.
     pub fn prove_the_ack(&mut self, ownership: &Ownership, out: &mut Outputs) {
-        if self.proofs.owes_inherited && self.main.is_none() && self.backlog.is_empty() {
-            return self.prove_the_inherited_ack(out);
+        let is_due = match self.proofs.inherited {
+            InheritedAck::Nothing => false,
+            InheritedAck::Proof => true,
+            InheritedAck::AnotherAttempt => ownership.wants_proof(),
+        };
+        if is_due && self.main.is_none() && self.backlog.is_empty() {
+            return self.prove_the_inherited_ack(ownership, out);
         }
         let (acked, counter) = (ownership.acked(), counter_of(self.tip) + 1);
         let is_needed = acked > self.proofs.proved.max(self.epoch);
@@ -58,12 +76,34 @@ impl Log {
     }
 
     pub fn owes_an_inherited_proof(&self) -> bool {
-        self.proofs.owes_inherited
+        self.proofs.inherited != InheritedAck::Nothing
+    }
+
+    pub fn is_leaving_an_inherited_proof(&self) -> bool {
+        matches!(self.main, Some(Task::InheritedProof(_)))
+    }
+
+    pub(super) fn note_the_inherited_proof(&mut self, log: FileName) {
+        self.proofs = AckProofs::inheriting(false, Some(log));
+        self.dead.push(log);
+    }
+
+    /// Dead files go before the first record, and a crash between the two would leave no proof. So that log stays
+    /// until the next checkpoint or launch, unless its room is needed.
+    pub(super) fn keep_the_inherited_proof(&mut self, store: &Store) {
+        if let Some(log) =
+            self.proofs.inherited_log.take().filter(|_| self.rule(store).rewrite_fits())
+        {
+            self.files.extend(self.dead.extract_if(.., |it| *it == log));
+        }
     }
 
     /// No write has a claim's counter, so the log's name is free, and the gap before it says that its start was acked.
-    fn prove_the_inherited_ack(&mut self, out: &mut Outputs) {
-        self.proofs.owes_inherited = false;
+    fn prove_the_inherited_ack(&mut self, ownership: &Ownership, out: &mut Outputs) {
+        self.proofs.inherited = match ownership.course {
+            Course::Serve => InheritedAck::AnotherAttempt,
+            Course::Close | Course::Destroy => InheritedAck::Nothing,
+        };
         let log = FileName { counter: self.epoch, kind: FileKind::Log };
         let header = RecordWriter::create(&self.keys, log, self.tip).into_header();
         self.submit(Lane::Main, Task::InheritedProof(log), DiskOp::LeaveProof { log, header }, out);
