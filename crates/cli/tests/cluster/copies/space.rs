@@ -30,8 +30,8 @@ fn a_volume_with_the_least_space_serves_on_when_full_and_can_be_emptied() {
     assert_eq!(settled(&mut kv, &put(0))["ok"], true);
 }
 
-#[test]
-fn a_launch_with_an_earlier_space_is_refused_and_leaves_the_owner_alone() {
+/// The owner has a later manifest, and writes so many `megabytes`.
+fn launch_with_an_earlier_space(megabytes: u32, check: impl FnOnce(Program, Program)) {
     let mesh = with_hosts(3);
     sign(&mesh, &format!("--volume ledger --copies 3 --space {}", LEAST_SPACE.0)).ok();
     std::fs::rename(mesh.scratch("manifests"), mesh.scratch("earlier")).unwrap();
@@ -47,8 +47,24 @@ fn a_launch_with_an_earlier_space_is_refused_and_leaves_the_owner_alone() {
         ]))
     };
     let (mut owner, value) = (launch("manifests").booted(), "x".repeat(1_000_000));
-    (0..125).for_each(|key| _ = owner.put(&key.to_string(), &value));
+    (0..megabytes).for_each(|key| _ = owner.put(&key.to_string(), &value));
+    check(owner, launch("earlier"));
+}
 
-    launch("earlier").refused("bad_request", 1);
-    assert_eq!(owner.call(json!({"op": "delete", "key": "0"}))["ok"], true);
+#[test]
+fn a_launch_with_an_earlier_space_is_refused_and_leaves_the_owner_alone() {
+    launch_with_an_earlier_space(125, |mut owner, late| {
+        late.refused("bad_request", 1);
+        assert_eq!(owner.call(json!({"op": "delete", "key": "0"}))["ok"], true);
+    });
+}
+
+#[test]
+#[should_panic = "nobody can write"]
+fn known_issue_a_launch_with_a_nearly_outgrown_space_leaves_a_writer() {
+    launch_with_an_earlier_space(95, |mut owner, mut late| {
+        let writer = if late.boot["ok"] == true { &mut late } else { &mut owner };
+        let answer = settled(writer, &json!({"op": "put", "key": "new", "value": "x"}));
+        assert_eq!(answer["ok"], true, "nobody can write: {answer}");
+    });
 }
