@@ -25,8 +25,10 @@ struct SeenAtTheStores {
     has_withheld_one: AtomicBool,
 }
 
+type StoresAnswer = Box<dyn FnOnce(&StoreInbox) + Send>;
+
 /// Stores that give a receipt for anything. One thread delivers, as on a real network.
-struct WillingStores(Arc<SeenAtTheStores>, Sender<Box<dyn FnOnce(&StoreInbox) + Send>>);
+struct WillingStores(Arc<SeenAtTheStores>, Sender<StoresAnswer>);
 
 impl StoreNetwork for WillingStores {
     fn start(&self, inbox: StoreInbox) {
