@@ -11,6 +11,8 @@ from fleet.rules import ANSWERED, KIND, NEVER, OUTCOME, SENT, Event, Record, Ver
 def judge_data(record: Record, volume: str, verdicts: Verdicts) -> None:
     """Replays the volume's owners in the order of their claims."""
     owners, loose = owners_of(record, volume), record["volumes"][volume]["kind"] == "sql"
+    about = record["volumes"][volume]
+    refuses_puts = bool(about.get("full")) and about["kind"] == "kv"
     state, absent = {}, (None,)  # Each key's possible tags.
     tail, cuts, highest = (
         {},
@@ -67,7 +69,9 @@ def judge_data(record: Record, volume: str, verdicts: Verdicts) -> None:
                             f"{name} at {sent:.2f}: key {key} is {tag}, which fits no prefix "
                             "of the writes in doubt",
                         )
-                        cuts = fitting or cuts
+                        if fitting:
+                            cuts, state[key] = fitting, (tag,)
+                            del tail[key]
                     else:
                         tags = state.get(key, absent)
                         verdicts.check(
@@ -80,6 +84,9 @@ def judge_data(record: Record, volume: str, verdicts: Verdicts) -> None:
                 sure = (
                     outcome in ("ok", None) or not loose
                 )  # SQL calls any failed statement in doubt, though it may not have run.
+                # A full volume may refuse a put and take later deletions, and answer none of them.
+                if outcome is None and refuses_puts and any(tag for _, tag in pairs):
+                    sure = False
                 if at > last:
                     unconfirmed.append((pairs, sure))
                     continue

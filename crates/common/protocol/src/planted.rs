@@ -185,6 +185,7 @@ pub enum Bug {
     BeatsOutrankALaterGroup,
     StoreLeavesWithoutTheHomes,
     StoreLeavesPastTheHead,
+    StoreWritesWhatItIsRemoving,
     VacantWithoutTheMesh,
 }
 

@@ -5,7 +5,8 @@
 
 use crate::interface::{DiskTask, JobPurpose};
 use crate::{
-    CoreSettings, LinkNumber, MemoryShelf, Shelf, ShelfJob, StoreCore, StoreInput, StoreOutput,
+    CoreSettings, LinkNumber, MemoryShelf, Shelf, ShelfJob, ShelfOp, StoreCore, StoreInput,
+    StoreOutput, VolumeOp,
 };
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -66,6 +67,7 @@ struct FleetStore {
     shelf: MemoryShelf,
     tick_at: Duration,
     stalled_until: Duration,
+    removal_delay: Duration,
     lies: bool,
     /// What it sends to its peers passes the first, and what they send it the second.
     wires: [FleetWire; 2],
@@ -162,6 +164,7 @@ impl StoreFleet {
             shelf,
             tick_at,
             stalled_until,
+            removal_delay: Duration::ZERO,
             lies,
             wires,
             accepted,
@@ -236,6 +239,11 @@ impl StoreFleet {
     /// No job of the store's disk ends before `until`.
     pub fn stall_disk(&mut self, store: usize, until: Duration) {
         self.stores[store].stalled_until = until;
+    }
+
+    /// Each removal of files takes this much longer, so other jobs overtake it.
+    pub fn delay_removals(&mut self, store: usize, delay: Duration) {
+        self.stores[store].removal_delay = delay;
     }
 
     /// Limits the bytes of files that a store sends to all its peers in a second.
@@ -433,7 +441,9 @@ impl StoreFleet {
                     return jobs.push_back((store, job));
                 }
                 let jitter = self.delays.disk_jitter * self.draw() as u32 / (1 << 16);
-                let at = self.now + self.delays.sync * job.op.syncs() + jitter;
+                let removes = matches!(job.op, ShelfOp::On(_, VolumeOp::Remove(_)));
+                let delay = jitter + self.stores[store].removal_delay * u32::from(removes);
+                let at = self.now + self.delays.sync * job.op.syncs() + delay;
                 self.schedule(at, store, FleetEvent::Job(job));
             }
         }

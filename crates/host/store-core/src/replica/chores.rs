@@ -117,7 +117,7 @@ impl Replica {
         loop {
             self.advance_fetches(around, wake);
             // A late removal must not take a file that has been fetched since.
-            if self.chore.is_some() || self.is_removing {
+            if self.chore.is_some() || self.removing.is_some() {
                 return;
             }
             if !self.fetches.is_empty() {

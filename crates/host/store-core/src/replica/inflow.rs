@@ -148,6 +148,7 @@ impl Replica {
             };
             if !self.launches[&link].may_append()
                 || self.chore_locks(file)
+                || self.is_being_removed(file)
                 || self.inflow(file).is_gathering(around.now, wake)
             {
                 continue;

@@ -4,12 +4,12 @@
 //! receipts, and then needs a head that has passed all its records, and each home's word that it holds that.
 
 use super::Replica;
+use super::ReplicaStage;
 use super::heads::FreshReading;
-use super::{DiskTask, ReplicaStage};
+use crate::FileSlot;
 use crate::reads::PEER_PATIENCE;
 use crate::surroundings::Surroundings;
 use crate::wake::NextWake;
-use crate::{FileSlot, VolumeOp};
 use std::time::Duration;
 use tallyguard_copies::{Cover, LinkRefusal, ToStore};
 use tallyguard_layout::{FileKind, counter_of};
@@ -144,7 +144,6 @@ impl Replica {
         let drafts = self.inflows.keys().map(|it| FileSlot::Arriving(*it));
         let slots = self.files.iter().map(|it| FileSlot::Named(it.0)).chain(drafts).collect();
         self.forget_files(around);
-        self.is_removing = true;
-        self.submit(DiskTask::Remove, VolumeOp::Remove(slots), around);
+        self.remove(slots, around);
     }
 }

@@ -100,7 +100,7 @@ impl Replica {
         if self.looks.is_wanted && self.looks.expected.is_none() {
             let synced = self.files.iter().filter(|it| it.1.length > 0);
             self.looks.begin(synced.map(|(file, kept)| (file, kept.length)).collect());
-            self.looks.has_met_a_removal = self.is_removing;
+            self.looks.has_met_a_removal = self.removing.is_some();
             self.submit(DiskTask::Look, VolumeOp::Look, around);
         }
     }

@@ -42,7 +42,7 @@ use looks::{DirectoryLooks, ToolQuestion};
 use proofs::LossProofs;
 use scrub::Scrub;
 use seconds::Seconds;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -103,7 +103,8 @@ pub(crate) struct Replica {
     may_have_chores: bool,
     mending: MendingRounds,
     scrub: Scrub,
-    is_removing: bool,
+    /// The files whose names or drafts the outstanding removal takes. Jobs overtake each other, so none is written meanwhile.
+    removing: Option<BTreeSet<FileName>>,
     horizon: RecordHorizon,
     departure: Departure,
     looks: DirectoryLooks,
@@ -162,7 +163,7 @@ impl Replica {
             may_have_chores: false,
             mending: MendingRounds::default(),
             scrub: Scrub::new(around.now, around.lot_of(id)),
-            is_removing: false,
+            removing: None,
             horizon: RecordHorizon::default(),
             departure: Departure::postponed(around),
             looks,
@@ -368,7 +369,7 @@ impl Replica {
         self.refuse_all(why, around);
         self.forget_files(around);
         self.departure = Departure::postponed(around);
-        (self.is_removing, self.is_labelling) = (false, false);
+        (self.removing, self.is_labelling) = (None, false);
     }
 
     fn forget_files(&mut self, around: &mut Surroundings) {
@@ -446,7 +447,7 @@ impl Replica {
             (DiskTask::Name(file), Ok(_)) => self.named(file, around),
             (DiskTask::KeepProof(log), Ok(_)) => self.proofs.note_kept(log),
             (DiskTask::KeepProof(_), Err(_)) => {}
-            (DiskTask::Remove, Ok(_)) => self.is_removing = false,
+            (DiskTask::Remove, Ok(_)) => self.removing = None,
             // The old label still names the volume, and a full disk must not close it.
             (DiskTask::Label, _) => self.is_labelling = false,
             (DiskTask::Note, _) => {}

@@ -44,7 +44,7 @@ impl Replica {
             caller.pin.take_if(|pin| wake.is_due(pin.1));
         }
         self.drop_pins_that_lack_room();
-        if self.is_removing {
+        if self.removing.is_some() {
             return;
         }
         let has_only_needed = self.verified.as_ref().is_none_or(|(needs, _)| {
@@ -81,9 +81,22 @@ impl Replica {
             }
         }
         if !slots.is_empty() {
-            (self.is_removing, self.looks.has_met_a_removal) = (true, true);
-            self.submit(DiskTask::Remove, VolumeOp::Remove(slots), around);
+            self.remove(slots, around);
         }
+    }
+
+    pub(super) fn remove(&mut self, slots: Vec<FileSlot>, around: &mut Surroundings) {
+        let files = slots.iter().filter_map(|slot| match slot {
+            FileSlot::Named(file) | FileSlot::Arriving(file) => Some(*file),
+            FileSlot::Fetched(_) => None,
+        });
+        (self.removing, self.looks.has_met_a_removal) = (Some(files.collect()), true);
+        self.submit(DiskTask::Remove, VolumeOp::Remove(slots), around);
+    }
+
+    pub(super) fn is_being_removed(&self, file: FileName) -> bool {
+        self.removing.as_ref().is_some_and(|files| files.contains(&file))
+            && !Bug::StoreWritesWhatItIsRemoving.is_planted()
     }
 
     pub(super) fn forget_old_records(&mut self, now: Duration, wake: &mut NextWake) {

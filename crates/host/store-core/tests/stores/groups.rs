@@ -295,6 +295,34 @@ fn the_proof_of_an_ack_keeps_no_spare() {
     assert_eq!(world.files(spare), []);
 }
 
+#[test]
+fn a_spare_that_is_called_while_it_deletes_its_copy_keeps_what_it_is_sent_again() {
+    let (mut world, mut owner, home, spare) = standing_in();
+    let unlisted = Vec::from_iter(owner.pen().segment(900, false).into_iter().map(ToStore::Append));
+    unlisted.iter().for_each(|piece| world.tell_all(&owner, piece.clone()));
+    world.wait(SECOND);
+    world.fleet.delay_removals(spare, 10 * SECOND);
+    world.start(home);
+    let has_left = |it: &World| it.fleet.core(spare).unwrap().census().reserved == 0;
+    let leaves = (0..12 * PERIODS.look.as_secs()).any(|_| {
+        world.redial(&mut owner, &unlisted);
+        world.beat(&mut owner);
+        world.run_until(SECOND / 4, has_left)
+    });
+    assert!(leaves && !world.files(spare).is_empty());
+
+    world.fleet.delay_removals(spare, std::time::Duration::ZERO);
+    world.hang_up(&mut owner, spare);
+    world.redial(&mut owner, &[&[ToStore::Substitute], &unlisted[..]].concat());
+    for _ in 0..48 {
+        world.beat(&mut owner);
+        world.wait(SECOND / 4);
+    }
+    world.write(&mut owner, 1);
+    world.wait(SECOND);
+    assert!(world.receipts(&owner, world.head()).contains(&spare) && world.has_head(spare));
+}
+
 #[cfg(debug_assertions)]
 #[test]
 fn leaving_too_soon_is_caught() {
@@ -303,4 +331,6 @@ fn leaving_too_soon_is_caught() {
     assert!(caught(StoreLeavesWithoutTheHomes, test).contains("has spoiled the head"));
     let test = a_spare_stays_while_an_advance_may_rest_on_its_receipt;
     assert!(caught(StoreLeavesPastTheHead, test).contains("has left too soon"));
+    let test = a_spare_that_is_called_while_it_deletes_its_copy_keeps_what_it_is_sent_again;
+    assert!(caught(StoreWritesWhatItIsRemoving, test).contains("a false receipt"));
 }
