@@ -8,7 +8,7 @@ That was read from the code, and not run. The shipped units allow a million.
 
 **Cause.** The shelf kept every volume's directory open, however idle.
 
-**Fix.** The first 512 stay open, and an operation on any other opens its directory afresh. A directory that was replaced meanwhile shows in its label and in its files' stamps, as files that were replaced do.
+**Fix.** The first 512 stay open, and an operation on any other opens its directory afresh. We thought that a replaced directory would show in its files' stamps, which was wrong ([Z830](Z830-a-restored-directory-past-the-512th-got-receipts.md)).
 
 **Test.** `many_volumes_take_few_descriptors_and_the_last_still_notices_a_restore`. Six stores then kept 20,000 volumes each under that limit.
 

@@ -10,9 +10,10 @@ use std::collections::{BTreeMap, HashMap};
 use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::num::NonZeroU64;
+use std::os::fd::AsFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use tallyguard_enclave::Dir;
 use tallyguard_layout::FileName;
 use tallyguard_protocol::ids::VolumeId;
@@ -47,9 +48,25 @@ pub struct DirShelf {
 
 #[derive(Debug, Clone)]
 struct KnownVolume {
-    /// None if each operation opens it afresh.
-    dir: Option<Dir>,
+    dir: KnownDir,
     notes: Arc<VolumeNotes>,
+}
+
+/// The directory that the notes describe. Another that takes its name is never used before an `Open`.
+#[derive(Debug, Clone)]
+enum KnownDir {
+    Kept(Dir),
+    /// Each operation opens it afresh.
+    Closed(DirIdentity),
+}
+
+/// A directory's device, inode and time of birth. A later one can have the same inode's number.
+type DirIdentity = (u64, u64, SystemTime);
+
+/// None if the file system keeps no time of birth.
+fn identity_of(dir: &Dir) -> io::Result<Option<DirIdentity>> {
+    let found = File::from(dir.as_fd().try_clone_to_owned()?).metadata()?;
+    Ok(found.created().ok().map(|birth| (found.dev(), found.ino(), birth)))
 }
 
 struct VolumeShelf {
@@ -219,18 +236,31 @@ impl DirShelf {
             Err(error) => return Err(error.into()),
         }
         let (dir, notes) = (subdirectory(&self.root, &name)?, Arc::<VolumeNotes>::default());
+        let identity = identity_of(&dir)?;
         let mut volumes = lock(&self.volumes);
-        let was_kept = volumes.get(&volume).is_some_and(|it| it.dir.is_some());
-        let kept = (was_kept || volumes.len() < MOST_KEPT_OPEN).then(|| dir.clone());
-        volumes.insert(volume, KnownVolume { dir: kept, notes: notes.clone() });
+        let was_kept = volumes.get(&volume).is_some_and(|it| matches!(it.dir, KnownDir::Kept(_)));
+        let known = match identity {
+            Some(it) if !was_kept && volumes.len() >= MOST_KEPT_OPEN => KnownDir::Closed(it),
+            _ => KnownDir::Kept(dir.clone()),
+        };
+        volumes.insert(volume, KnownVolume { dir: known, notes: notes.clone() });
         Ok(VolumeShelf { dir, notes })
     }
 
-    /// The notes show a directory that was put in the old one's place, as they show files that were.
     fn opened(&self, volume: VolumeId) -> io::Result<VolumeShelf> {
         let known = lock(&self.volumes).get(&volume).cloned();
         let KnownVolume { dir, notes } = known.ok_or(ErrorKind::NotFound)?;
-        let dir = dir.map_or_else(|| subdirectory(&self.root, &volume.to_string()), Ok)?;
+        let dir = match dir {
+            KnownDir::Kept(dir) => dir,
+            KnownDir::Closed(identity) => {
+                let dir = subdirectory(&self.root, &volume.to_string())?;
+                if identity_of(&dir)? != Some(identity) {
+                    let why = format!("the directory {:?} has been replaced", dir.path());
+                    return Err(io::Error::new(ErrorKind::NotFound, why));
+                }
+                dir
+            }
+        };
         Ok(VolumeShelf { dir, notes })
     }
 

@@ -251,8 +251,7 @@ fn a_log_with_a_new_mode_or_link_takes_an_append_and_is_said_to_be_touched_once(
     }
 }
 
-#[test]
-fn many_volumes_take_few_descriptors_and_the_last_still_notices_a_restore() {
+fn shelf_of_many_volumes() -> (tempfile::TempDir, OpenShelf) {
     // On a disk, so many syncs would take seconds.
     let root = tempfile::tempdir_in("/dev/shm").unwrap();
     let shelf = OpenShelf(DirShelf::new(Dir::at(root.path()).unwrap()));
@@ -260,6 +259,33 @@ fn many_volumes_take_few_descriptors_and_the_last_still_notices_a_restore() {
         let open = VolumeOp::Open("label".into());
         shelf.0.run(&ShelfOp::On(VolumeId(volume.to_be_bytes()), open)).unwrap();
     }
+    (root, shelf)
+}
+
+#[test]
+fn the_last_of_many_volumes_takes_no_write_in_a_directory_that_was_put_back() {
+    let (root, shelf) = shelf_of_many_volumes();
+    let (dir, backup) = (root.path().join(VOLUME.to_string()), root.path().join("backup"));
+    shelf.touched(VolumeOp::Open("label".into()));
+    shelf.write(FileSlot::Named(LOG), 0).unwrap();
+    // Neither a new log nor one that the backup shares, as after `cp -al`, shows any change.
+    for (log, offset) in [(FileName { counter: 3, ..LOG }, 0), (LOG, 5)] {
+        fs::create_dir(&backup).unwrap();
+        for file in fs::read_dir(&dir).unwrap().map(Result::unwrap) {
+            fs::hard_link(file.path(), backup.join(file.file_name())).unwrap();
+        }
+        shelf.add_a_segment();
+        fs::remove_dir_all(&dir).unwrap();
+        fs::rename(&backup, &dir).unwrap();
+        assert!(shelf.write(FileSlot::Named(log), offset).is_err(), "{log} took a write");
+        shelf.touched(VolumeOp::Open("label".into()));
+        shelf.write(FileSlot::Named(log), offset).unwrap();
+    }
+}
+
+#[test]
+fn many_volumes_take_few_descriptors_and_the_last_still_notices_a_restore() {
+    let (root, shelf) = shelf_of_many_volumes();
     let open =
         fs::read_dir("/proc/self/fd").unwrap().filter_map(|it| fs::read_link(it.ok()?.path()).ok());
     let place = root.path().canonicalize().unwrap();
@@ -277,5 +303,7 @@ fn many_volumes_take_few_descriptors_and_the_last_still_notices_a_restore() {
         fs::copy(file.path(), dir.join(file.file_name())).unwrap();
     }
     assert!(shelf.write(FileSlot::Named(LOG), 5).is_err());
-    assert!(shelf.standings(VolumeOp::Look).contains(&(SEGMENT, FileStanding::Foreign)));
+    assert!(shelf.run(VolumeOp::Look).is_err());
+    let standings = shelf.standings(VolumeOp::Open("label".into()));
+    assert!(standings.contains(&(SEGMENT, FileStanding::Foreign)));
 }
