@@ -26,11 +26,13 @@ pub struct StoreTotals {
 pub struct StoreCensus {
     /// Why the store could not give the next receipt.
     pub fault: Option<Unfitness>,
+    /// Until it has, it does not know which volumes it should keep.
+    pub has_read_labels: bool,
     /// Copies that are whole, or only moments behind.
     pub whole: u64,
     /// Copies that would be whole, if the store could give their next receipts.
     pub unfit: u64,
-    /// Copies that are being loaded, checked or fetched.
+    /// Copies that are being loaded, checked or fetched, or that no census has yet reached.
     pub mending: u64,
     /// Copies that no peer can mend, or whose disk fails.
     pub lacking: u64,

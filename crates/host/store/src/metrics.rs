@@ -120,6 +120,7 @@ impl Monitored for StoreMetrics {
         let census = lock(&self.published).census;
         match (census.fault, census.unfit + census.mending + census.lacking + census.frozen) {
             (Some(why), _) => Err(why.to_string()),
+            _ if !census.has_read_labels => Err("the store has yet to list its volumes".into()),
             (None, 0) => Ok(()),
             (None, count) => Err(format!("the store lacks a whole copy of {count} of its volumes")),
         }
@@ -195,5 +196,21 @@ impl Collector for StoreCollector {
             )?)?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_store_is_not_ready_before_it_has_read_its_labels() {
+        let metrics = StoreMetrics::default();
+        assert!(metrics.ready().is_err());
+        for has_read_labels in [false, true] {
+            let census = StoreCensus { has_read_labels, ..StoreCensus::default() };
+            metrics.publish(census, StoreTotals::default(), 0);
+            assert_eq!(metrics.ready().is_ok(), has_read_labels);
+        }
     }
 }

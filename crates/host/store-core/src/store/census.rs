@@ -31,7 +31,12 @@ impl StoreCore {
         self.around.now = now;
         self.census.pass.want();
         self.go_on_counting();
-        self.with_the_stores_own(self.census.last)
+        let mut last = self.census.last;
+        let counted =
+            last.whole + last.unfit + last.mending + last.lacking + last.frozen + last.spare;
+        // Nothing says that the volumes which have come since are whole.
+        last.mending += (self.volumes.len() as u64).saturating_sub(counted);
+        self.with_the_stores_own(last)
     }
 
     /// Counts all volumes at this moment, however long that takes.
@@ -53,6 +58,7 @@ impl StoreCore {
         let peers_up = peers.machines().filter(|it| peers.is_up(*it)).count() as u64;
         StoreCensus {
             fault: self.around.fitness.fault(false, self.around.now),
+            has_read_labels: self.has_read_labels,
             reserved: self.around.reserved,
             capacity: self.around.settings.capacity,
             peers_up,

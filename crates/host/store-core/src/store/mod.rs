@@ -39,6 +39,7 @@ pub struct StoreCore {
     wakes: BTreeSet<(Duration, VolumeId)>,
     /// When to read the labels, if that has failed.
     labels_at: Option<Duration>,
+    has_read_labels: bool,
     gossip: gossip::Gossip,
     errands: passes::Errands,
     census: census::PacedCensus,
@@ -56,6 +57,7 @@ impl StoreCore {
             volumes,
             wakes,
             labels_at: Some(now),
+            has_read_labels: false,
             gossip,
             errands,
             census,
@@ -230,6 +232,7 @@ impl StoreCore {
             }
         }
         self.around.settings.capacity = capacity;
+        self.has_read_labels = true;
         self.errands.want(VolumeErrand::Start);
     }
 

@@ -71,9 +71,8 @@ impl LoneStore {
     }
 }
 
-#[test]
-fn a_lost_disk_costs_each_volume_a_few_looks_and_keeps_the_disks_queue_short() {
-    const VOLUMES: usize = 2000;
+/// It has yet to read its labels.
+fn restarted_store(volumes: usize) -> LoneStore {
     let world = World::new(3, 0);
     let (machine, authority) =
         (world.bed.machine(0).key.public(), world.cell.body.rules.origin().authority);
@@ -82,7 +81,7 @@ fn a_lost_disk_costs_each_volume_a_few_looks_and_keeps_the_disks_queue_short() {
     let (shelf, now, jobs, looks, longest_queue) = Default::default();
     let core = StoreCore::new(settings.clone(), now);
     let mut store = LoneStore { core, shelf, now, jobs, looks, longest_queue };
-    for volume in 0..VOLUMES {
+    for volume in 0..volumes {
         let (link, launch) =
             (LinkNumber(volume as u64), world.manifest(&volume.to_string(), 0, SPACE));
         store.give(StoreInput::Accepted { link, peer: LinkPeer::Program(launch.into()) });
@@ -92,6 +91,29 @@ fn a_lost_disk_costs_each_volume_a_few_looks_and_keeps_the_disks_queue_short() {
     store.core = StoreCore::new(settings, store.now);
     (store.jobs, store.longest_queue) = Default::default();
     store.give(StoreInput::Tick);
+    store
+}
+
+#[test]
+fn a_restarted_store_counts_its_volumes_as_mending_until_a_census_has_reached_them() {
+    const VOLUMES: usize = 600;
+    let mut store = restarted_store(VOLUMES);
+    assert!(!store.core.paced_census(store.now).has_read_labels);
+    store.run_for(MILLISECOND);
+    let census = store.core.paced_census(store.now);
+    assert_eq!((census.has_read_labels, census.mending), (true, VOLUMES as u64));
+    for _ in 0..2 {
+        store.run_for(SECOND);
+        store.core.paced_census(store.now);
+    }
+    let census = store.core.paced_census(store.now);
+    assert_eq!((census.whole, census.mending), (VOLUMES as u64, 0));
+}
+
+#[test]
+fn a_lost_disk_costs_each_volume_a_few_looks_and_keeps_the_disks_queue_short() {
+    const VOLUMES: usize = 2000;
+    let mut store = restarted_store(VOLUMES);
     store.run_for(SECOND);
     assert!(store.longest_queue < 32, "a start has queued {} jobs", store.longest_queue);
 
