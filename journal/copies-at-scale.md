@@ -243,7 +243,7 @@ All had 40,000 programs, 80,000 standbys, 1,998 stores on real disks and 400,000
 | | Now | 17, 112, 181, 358, 505 | 2.0, 2.4, 3.2 | 20, 4.1 | 732,000 | 7.8 |
 
 Reads and claims are all that the nodes served from the loss to the last takeover. So a hedged request counts twice, and the reads include those of the spares that were called. Beats are the mean of the whole run, and spares that stand in get them too.
-Release 0.7 had three copies only once the zone was back. Its takeovers were far quicker than [the 9.5 s of the earlier run](#the-full-load-again), which had fewer reads in each entry and more crowded machines.
+Release 0.7 had three copies only once the zone was back. The new build's 6 to 8 s are copies in two zones, so that column does not compare the two ([Z840](bugs/Z840-the-benchmark-called-copies-in-two-zones-mended.md)). Its takeovers were far quicker than [the 9.5 s of the earlier run](#the-full-load-again), which had fewer reads in each entry and more crowded machines.
 
 The benchmark's sockets send no TCP keepalives. Real standbys send twelve a second for each volume, so a real fleet has more idle packets than these runs had.
 [The closing table](where-the-time-goes.md#after-the-work-on-lost-zones) says where the time went.

@@ -6,7 +6,7 @@ use super::boots::Reason;
 use super::calls::Origin;
 use super::port::{Address, Event};
 use super::program::{Life, Program};
-use super::real_stores::AUDIT_INTERVAL;
+use super::real_stores::{AUDIT_INTERVAL, are_all_zones};
 use super::score::{Fate, Intent};
 use super::shard::{Chore, Context};
 use super::stores::{LinkEvent, StoreLinks};
@@ -15,7 +15,6 @@ use crate::traffic::Ask;
 use std::collections::VecDeque;
 use std::time::Duration;
 use tallyguard_protocol::copied_volume::CopiedVolume;
-use tallyguard_protocol::group::COPIES;
 use tallyguard_protocol::ids::Digest;
 use tallyguard_sdk::copies::ToStore;
 
@@ -32,7 +31,7 @@ pub struct Homes {
     pub backlog: VecDeque<(Ask, Intent)>,
     /// When its owner's host was lost, until the next ack.
     pub orphaned_at: Option<Duration>,
-    /// When a fault took one of its copies, until it has three again.
+    /// When a fault took one of its copies, until each zone has one again.
     pub damaged_at: Option<Duration>,
     /// The last digest that an instance has told its stores of.
     head: Option<Digest>,
@@ -207,13 +206,13 @@ impl Homes {
         self.volume.as_ref().is_some_and(holds)
     }
 
-    /// Hashes the copies of running stores, while the volume has too few. A modelled one must also believe in its copy.
+    /// Hashes the copies of running stores, while some zone lacks one. A modelled one must also believe in its copy.
     fn audit(&mut self, slot: usize, number: usize, cx: &mut Context) {
         let (Some(_), Some(volume), Some(head)) = (self.damaged_at, &self.volume, self.head) else {
             return self.is_being_audited = false;
         };
-        let hosts = volume.group().machines().map(|(_, machine)| cx.stores.host_of(machine));
-        let hosts = hosts.filter(|&host| !cx.stores.is_lost(host));
+        let hosts = volume.group().machines().map(|(zone, it)| (zone, cx.stores.host_of(it)));
+        let hosts = hosts.filter(|&(_, host)| !cx.stores.is_lost(host));
         if let Some(real) = &cx.stores.real {
             self.next_audit = cx.now + AUDIT_INTERVAL;
             let mailbox = cx.mailbox.clone();
@@ -225,12 +224,11 @@ impl Homes {
             });
         }
         let fleet = &cx.stores.fleet;
-        let believes =
-            |&host: &usize| fleet.core(host).is_some_and(|it| it.holds(volume.id(), head));
-        let believers = Vec::from_iter(hosts.filter(believes));
-        let is_whole = |&&host: &&usize| fleet.shelf(host).verify(volume.id(), head).is_ok();
-        let has_three =
-            believers.len() >= COPIES && believers.iter().filter(is_whole).count() >= COPIES;
+        let believes = |host| fleet.core(host).is_some_and(|it| it.holds(volume.id(), head));
+        let believers = Vec::from_iter(hosts.filter(|it| believes(it.1)));
+        let is_whole = |host| fleet.shelf(host).verify(volume.id(), head).is_ok();
+        let has_three = are_all_zones(believers.iter().map(|it| it.0))
+            && are_all_zones(believers.iter().filter(|it| is_whole(it.1)).map(|it| it.0));
         self.take_verdict(has_three, number, cx);
     }
 

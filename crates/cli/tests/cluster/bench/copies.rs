@@ -37,6 +37,24 @@ fn a_lost_zone_takes_its_nodes_too_and_loses_no_write() {
 }
 
 #[test]
+fn spares_in_the_other_zones_do_not_mend_a_lost_zone() {
+    stays_unmended_while_a_zone_is_lost(&[]);
+}
+
+#[test]
+fn nor_do_they_with_real_stores() {
+    stays_unmended_while_a_zone_is_lost(&["--host-disk", "real"]);
+}
+
+/// The loss outlasts the takeovers and the spares' copying. A shard may begin it late, but cannot end it early.
+fn stays_unmended_while_a_zone_is_lost(flags: &[&str]) {
+    let loss = r#"at_s = 0.5, kind = "host-loss", zone = 1, for_s = 9"#;
+    let report = with_copies(&[loss]).passes(flags);
+    assert_eq!(report.get("copies.unmended"), 0.0);
+    assert!(report.get("copies.mend_s") >= 7.0, "{}", report.0["copies"]);
+}
+
+#[test]
 fn a_zones_stalled_disks_stop_no_write() {
     // With one copy, this stall fails every write of that zone.
     let stall = r#"at_s = 0, kind = "host-slow-disk", zone = 1, for_s = 2, delay_ms = 3600000"#;

@@ -39,13 +39,13 @@ pub fn kv_on(mesh: &Mesh, volume: &str, host: usize) -> Program {
     Program::start(&mut on_host(mesh, "kv", volume, host)).booted()
 }
 
-/// Returns what `volume copies` then said.
+/// Waits for copies in so many zones, and returns what `volume copies` then said.
 #[track_caller]
 pub fn await_copies(mesh: &Mesh, volume: &str, copies: u64) -> Value {
     eventually(&format!("{volume} has {copies} copies"), || {
         let report = run(&mut mesh.command(&["volume", "copies", volume, "--json"])).ok().json();
         // On a crowded machine a home can be late, and its spare then keeps a further copy.
-        Some(report).filter(|it| it["copies"] == copies || copies == 3 && it["zones"] == 3)
+        Some(report).filter(|it| it["zones"] == copies && (copies == 3 || it["copies"] == copies))
     })
 }
 

@@ -12,6 +12,7 @@ mod rack_link;
 mod slow_shelf;
 mod sockets;
 
+pub use audit::are_all_zones;
 pub use rack::serve_stores;
 pub use slow_shelf::become_slow_store;
 pub use sockets::{LinkEnd, SocketOrder};
@@ -33,6 +34,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, SystemTime};
 use tallyguard_adversary::net::Captured;
+use tallyguard_protocol::group::ZoneIndex;
 use tallyguard_protocol::ids::{Digest, VolumeId};
 use tallyguard_protocol::store_settings::{HostBriefing, StoreAddresses, StoreSettings};
 use tallyguard_protocol::token::Credentials;
@@ -207,15 +209,18 @@ impl RealStores {
         self.dir_of(store).is_none_or(|dir| !files::of_volume(&dir, volume).is_empty())
     }
 
-    /// Hashes these stores' files. Another thread then says whether three hold all that `head` needs.
+    /// Hashes these stores' files. Another thread then says whether each zone holds all that `head` needs.
     pub fn audit(
         &self,
-        stores: impl Iterator<Item = usize>,
+        stores: impl Iterator<Item = (ZoneIndex, usize)>,
         (volume, head): (VolumeId, Digest),
         verdict: impl FnOnce(bool) + Send + Sync + 'static,
     ) {
         let mut racks = Vec::from_iter(self.racks.iter().map(|it| (it.clone(), Vec::new())));
-        stores.map(|it| &self.stores[it]).for_each(|it| racks[it.rack].1.push(it.host));
+        for (zone, store) in stores {
+            let PlacedStore { host, rack, .. } = self.stores[store];
+            racks[rack].1.push((zone, host));
+        }
         racks.retain(|(_, hosts)| !hosts.is_empty());
         CopiesAudit { racks, volume, head, verdict: Box::new(verdict) }.begin();
     }

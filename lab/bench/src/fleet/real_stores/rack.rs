@@ -25,7 +25,7 @@ pub enum RackTask {
     ReservePort,
     Install { host: usize, settings: Box<StoreSettings>, is_slow: bool },
     On(usize, StoreTask),
-    CountCopies { hosts: Vec<usize>, volume: VolumeId, head: Digest, proof: Proof },
+    FindCopies { hosts: Vec<usize>, volume: VolumeId, head: Digest, proof: Proof },
     Settle,
 }
 
@@ -45,8 +45,12 @@ pub enum StoreTask {
 pub enum RackReply {
     Done,
     Port(SocketAddr),
-    Copies(usize),
-    Delays { syncs: u64, reads: u64 },
+    /// The hosts whose copies are whole.
+    Copies(Vec<usize>),
+    Delays {
+        syncs: u64,
+        reads: u64,
+    },
     Failed(String),
 }
 
@@ -138,11 +142,11 @@ impl Rack {
                 Ok(RackReply::Done)
             }
             RackTask::On(host, task) => run_on(&*self.store(host)?, task),
-            RackTask::CountCopies { hosts, volume, head, proof } => {
-                let dirs = hosts.into_iter().map(|host| Ok(self.store(host)?.dir()));
+            RackTask::FindCopies { hosts, volume, head, proof } => {
+                let dirs = hosts.into_iter().map(|host| Ok((host, self.store(host)?.dir())));
                 let dirs = dirs.collect::<io::Result<Vec<_>>>()?;
-                let whole = dirs.iter().filter(|dir| files::is_whole(dir, volume, head, proof));
-                Ok(RackReply::Copies(whole.count()))
+                let whole = dirs.iter().filter(|it| files::is_whole(&it.1, volume, head, proof));
+                Ok(RackReply::Copies(whole.map(|it| it.0).collect()))
             }
             RackTask::Settle => Ok(RackReply::Done),
         }
