@@ -237,10 +237,12 @@ fn a_destroyed_volume_frees_its_files_and_its_room() {
     world.end(owner);
     world.wait(100 * SECOND);
     let census = world.fleet.core(0).unwrap().census();
-    assert_eq!(
-        (world.fleet.shelf(0).bytes(), census),
-        (0, tallyguard_store_core::StoreCensus { capacity: census.capacity, ..Default::default() })
-    );
+    let empty = tallyguard_store_core::StoreCensus {
+        has_read_labels: true,
+        capacity: census.capacity,
+        ..Default::default()
+    };
+    assert_eq!((world.fleet.shelf(0).bytes(), census), (0, empty));
     let link = world.connect(0, other).unwrap();
     assert!(world.is_open(link));
     let late = LinkPeer::Program(world.launch().peer.into());
