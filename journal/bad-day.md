@@ -243,3 +243,6 @@ The whole run's CPU time rose by 1%, which is within its range. The longest wait
 
 Under the shipped units the file is journald's, which a node cannot sync. We fed a real journald 8,000 such lines in 4 s. By default 8.6 MB were unwritten by then, and stayed so.
 With `SyncIntervalSec=1s` the most was 6.4 MB, about half of which a burst dirties at once, and all was written within a second of the end. So the setting bounds a writeback, but less tightly than the node's own syncs. We did not time a cell's writes under journald.
+
+We had time for one whole day with the fix, on c49bcd21 with a new seed. The stall near 590 s was not among its four worst seconds, so any wait there was under 49 ms. **But the day still missed its bound,** with a p99.999 of 58 ms, and the host withheld 19 s from it.
+The worst waits were 94 ms at 452 s, with no fault and a fleet thread 28 ms late; 81 ms as a node paused at 435 s; and 50 ms as 7,500 programs crashed. None was traced.

@@ -437,3 +437,19 @@ The machine's host withheld 98, 17 and 1 s from the first row's runs, and all th
 all its programs' heartbeats at once. That explains the second row's 51 ms. We do not know what caused its 83 and 373, so they may happen again.
 
 [The journal of copies](copies-at-scale.md#the-full-load-again) has its runs on 209 machines.
+
+## Keyhold and the bad day in release 0.7
+
+These are quiet runs of 12 s of `keyhold.toml`, in turn.
+
+| Release | p50, ms | p99, ms | The mesh's CPU-µs a write | `fleet_late_p99_ms` |
+|---|---|---|---|---|
+| 0.6 | 3.6, 3.1, 3.2 | 7.3, 5.3, 5.5 | 21, 20, 20 | 0.5, 0.3, 0.3 |
+| 0.7 | 3.0, 3.0, 3.1 | 5.0, 5.2, 5.6 | 20, 20, 20 | 0.3, 0.3, 0.3 |
+
+`tallyguard bench workloads/bad-day.toml` plays thirty faults in ten minutes, over 118 million writes. Both runs were quiet, and no call failed.
+
+| p50, ms | p99 | p99.9 | p99.999 | Longest | `fleet_late_p99_ms` |
+|---|---|---|---|---|---|
+| 2.8 | 5.2 | 9.5 | 60 | 81 | 0.2 |
+| 2.6 | 5.0 | 8.9 | 79 | 101 | 0.2 |

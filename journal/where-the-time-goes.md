@@ -151,7 +151,7 @@ The columns are over the 112 fleet machines.
 |---|---|---|---|---|---|
 | 120,000 launches, s | 4.0 | 7.4 / 7.4 | 7.4 / 7.5 | 7.4 / 7.5 | All waited for the cell's pace. |
 | 13,333 takeovers, s | 0.8 | 2.8 / 2.0 | 2.9 / 2.0 | 3.2 / 2.3 | They waited for the cell, which served up to 183,000 / 148,000 reads a second. The last one's own delay was not traced. |
-| Three copies again, s | Not counted | 28 / 4.3 | 28 / 4.8 | 30 / 7.0 | Release 0.7 waited for the zone. The rest was not traced. |
+| Three copies again, in any zones, s | Not counted | 28 / 4.3 | 28 / 4.8 | 30 / 7.0 | Release 0.7 waited for the zone. The rest was not traced. |
 | All boot again on restarted stores, and are checked, s | 1.3 | 3.2 / 3.2 | 3.4 / 3.3 | 3.6 / 3.4 | All waited for the cell's pace. |
 | An unharmed write's median, ms | 8.6 | 16 / 16 | 28 / 21 | 815 / 36 | In 0.7, a slow disk |
 | Its slowest 1%, ms | 15 | 119 / 86 | 1,163 / 119 | 7,897 / 240 | The same |
@@ -191,3 +191,19 @@ The rows do not add up to 100%, since the kernel's counts leave some time out. O
 While a zone is down, the stores now use 270 cores where they used 175, and each disk does 17,000 writes a second where it did 8,500. That is the price of four copies in two zones.
 
 When a zone returns, 40,000 standbys start at once, and its stores fetch 40,000 copies. That second is as bad in 0.7. Six stores shared three cores here, so a real host should feel less of it. We have not separated the standbys' share from the fetches'.
+
+### On one machine
+
+3678cbf5 and c49bcd21 ran in turn on a machine that ran nothing else, with modelled disks and a new seed for each pair. The workloads were cut to 8 to 14 s, and all but the first ran at a scale of 0.25. No write failed or was lost.
+The host withheld 25, 26 and 1 s from 0.7's three sets, and at most 1.6 s from the others, so only the third pair is even. The fleet was at most 1.5 ms late.
+
+| Workload | p99, ms: 0.7 | Now | p99.999: 0.7 | Now | The fleet's CPU-µs a write: 0.7 | Now |
+|---|---|---|---|---|---|---|
+| `keyhold.toml` | 12, 6.7, 6.0 | 5.8, 6.5, 5.7 | 26, 15, 12 | 13, **43**, 15 | 36, 36, 35 | 35, 36, 34 |
+| `three-copies.toml` | 4.8, 4.6, 3.9 | 4.0, 3.9, 3.9 | 11, 12, 10 | 9.2, 9.0, 6.7 | 126, 126, 117 | 129, 127, 127 |
+| `host-loss.toml`, unharmed | 4.8, 4.7, 4.0 | 4.2, 4.2, 4.1 | 9.3, 10, 8.3 | 13, 9.9, 10 | 126, 126, 119 | 128, 128, 128 |
+| `zone-loss.toml`, unharmed | 12, 23, 11 | 9.6, 8.3, 7.9 | 31, 56, 43 | 28, 23, 20 | 125, 128, 125 | 149, 148, 151 |
+
+The waits are no worse, but for one run of `keyhold.toml` that followed a whole bad day, and was not traced. Programs and modelled stores use 8% more CPU in the even pair, and a fifth more with a zone lost. A calm volume sends 12 beats a second, which is half of 0.7's.
+
+The whole of `bad-disks.toml` ran only on the new build. Its p99.999 was 26, **90** and 27 ms, so one quiet run **missed** the bound. Its two worst seconds came at 82 s, while only the usual 1% of disks were slow and with no stall of the machine noted. That was not traced.
