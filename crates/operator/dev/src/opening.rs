@@ -88,6 +88,8 @@ fn recover(mesh: &MeshDir, cell: &Cell, keys: &Throwaway, nodes: &[&LocalNode]) 
                 let read_logs =
                     |of: Charter| start_all(&others, FirstLaunch::Recover(Box::new(of)));
                 let mut options = planning::options(mesh, cell, &without, waiver)?;
+                // All cells were down together, so which of them answers first must not decide anything.
+                options.other_cells_differ = true;
                 let take_up = |timeout| planning::take_up_source(cell, &options, false, timeout);
                 // A successor may have to be weighed against the old logs first.
                 let (_, source) = take_up(Duration::ZERO).or_else(|_| {

@@ -33,6 +33,9 @@ fn a_volume_has_not_healed_from_the_loss_of_a_homes_or_a_spares_disk_until_its_n
     let mesh = with_hosts(6);
     let mut owner = kv_on(&mesh, "ledger", 0);
     owner.put("key", "value");
+    // A first boot may end before the third home has seen the empty head. Two zones must still date the epoch after a loss.
+    await_copies(&mesh, "ledger", 3);
+    owner = kv_on(&mesh, "ledger", 0);
     let home: usize = homes(&mesh)[1]["host-".len()..].parse().unwrap();
     for host in [home, (home + 3) % 6] {
         await_healing(&mesh);
