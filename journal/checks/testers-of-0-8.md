@@ -24,6 +24,13 @@ Each tester of a fix also read the existing tests that it had changed. All were 
 | `an_idle_owner_heals_with_no_call` | It asserts that the owner is not healing, where it asserted that the owner wants no tick. | It is unchanged. |
 | The expected failures of Z380 and Z427 | They also pass where a mount is not possible. | They are unchanged. |
 | The recorded check's driver | It launches a volume again whenever the count says so, which hides Z630. | It is unchanged. |
+| `await_copies` | It took any number of copies in three zones, so it noticed no needless spare. | More than three pass only if all three homes hold. The count lists no store outside the group, so that needs no check. `six_quiet_hosts_keep_exactly_three_copies` is new. A home can really be late, so it takes a new volume if one gets a spare, and catches only spares that are always called. The simulator has the exact cases. |
+| `a_spare_stands_in_for_a_busy_volume_and_carries_its_writes` | The second home's spare could carry the writes. | That spare stops with its home, and the first home's spare must hold. |
+| `no_write_fails_while_every_host_is_rebooted_and_a_disk_is_replaced` | It had lost the case of a spare that runs but has no copy. | With a zone down, the home of an idle volume that its spare lacks is not safe to stop, and the verdict must name that volume and that reason. |
+| `a_lost_hosts_programs_move_with_no_call_skipped_and_its_empty_disk_is_mended` | On six hosts, a spare could satisfy `mend_s`. It was as strict on three. | It is unchanged, since the benchmark's report names no holder and its run need not wait for the home. `a_home_that_returns_with_an_empty_disk_is_mended_although_its_spare_stands_in` asserts that on six real stores. |
+| `an_owner_that_reaches_most_stores_but_holders_in_one_zone_is_replaced` | Its owner became idle, its busy twin takes either outcome, and its planted bug moved to another test. | `that_busy_owner_is_replaced_if_its_spares_have_no_room` needs a refusal for room and one takeover within 5 s. In 100 seeds, that takeover also came where the spares had room. No seed of it catches `BeatsWithoutTwoZones`, which stays with `an_owner_that_reaches_only_its_own_store_does_not_keep_that_from_a_standby`. |
+| `a_running_program_follows_a_store_to_its_new_address` | One of two calls of 4 s had to succeed, and then any call within two minutes. | The first call must succeed, with a timeout of 60 s. The old bound cannot return, since a dial of the silent address takes 10 s. |
+| The recorded check's episode `spare` | Nothing, but with a zone off it waited for copies in three zones, which could never pass. | It then waits until three stores hold each volume, and none has lost receipts. |
 
 ## Two tests that were wrong
 

@@ -21,7 +21,7 @@ from fleet.faults import (
     zone_of,
 )
 from fleet.machines import Machine, cells, hosts, nodes, solo
-from fleet.procedures import recover, short_of_copies, wait_for
+from fleet.procedures import recover, short_of_copies, short_of_stores, wait_for
 from fleet.programs import Volume
 from fleet.run import measure, now, rng, send, setting, sh, span, tg, until, volumes
 
@@ -279,7 +279,7 @@ async def episode_spare() -> None:
             "spare",
             "seconds for spares to copy",
             down[0].name,
-            seconds := await wait_for(short_of_copies, 120),
+            seconds := await wait_for(short_of_copies if len(down) == 1 else short_of_stores, 120),
             120,
         )
     if len(down) == 1 and seconds <= 120:

@@ -16,6 +16,7 @@ use crate::world::Checked;
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::time::Duration;
+use tallyguard_copies::LinkRefusal;
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::planted::Bug;
 use tallyguard_sdk::instance::Purpose;
@@ -258,6 +259,23 @@ fn if_that_owner_is_busy_it_or_its_successor_soon_writes_again() {
         world.expect_no_takeover()?;
         if world.claims() <= 2 { Ok(()) } else { Err("the volume flapped".into()) }
     });
+}
+
+#[test]
+fn that_busy_owner_is_replaced_if_its_spares_have_no_room() {
+    let plan = |rng: &mut SeededRng| CopiesPlan { hosts: 6, spares_have_room: false, ..well(rng) };
+    for seed in FEW_SEEDS {
+        let (_, outcome) = run_with(seed, plan, |world| {
+            let (owner, host) = world.serve()?;
+            world.homes().into_iter().for_each(|home| world.cut(host, home, FOR_GOOD));
+            world.expect_one_takeover(owner, ms(5000))?;
+            if !world.refusals.contains(&LinkRefusal::NoRoom) {
+                return Err("no spare refused".into());
+            }
+            world.check_history()
+        });
+        assert_eq!(outcome, Ok(()), "seed {seed}");
+    }
 }
 
 #[test]

@@ -43,6 +43,7 @@ pub struct CopiesPlan {
     pub faults: Vec<GroupFault>,
     /// Otherwise the stores' periods are seconds, so that a short run sees them pass.
     pub has_real_periods: bool,
+    pub spares_have_room: bool,
 }
 
 impl CopiesPlan {
@@ -67,6 +68,7 @@ impl CopiesPlan {
             between_faults: ms(rng.one_of(&[40, 150, 400, 1000])),
             faults: rng.some_of(&GroupFault::ALL),
             has_real_periods: false,
+            spares_have_room: true,
         }
     }
 }
@@ -146,16 +148,17 @@ impl CopiesWorld {
             stand_in: ms(rng.one_of(&[1000, 30_000])),
         };
         let periods = if plan.has_real_periods { StorePeriods::default() } else { periods };
-        let mut hosts = Vec::new();
+        let (volume, mut hosts) = (volume_on(plan.hosts), Vec::new());
         for &machine in &MACHINES[..plan.hosts] {
             let authority = TESTBED.authority.clone();
-            let settings =
-                CoreSettings { machine, authority, capacity: u64::MAX, seed: 0, periods };
+            let has_room = plan.spares_have_room || volume.homes().contains(&machine);
+            let capacity = if has_room { u64::MAX } else { 0 };
+            let settings = CoreSettings { machine, authority, capacity, seed: 0, periods };
             stores.add(Duration::ZERO, settings);
             hosts.push(GroupHost { machine, deaths: 0, down_until: Duration::ZERO });
         }
         Self {
-            volume: volume_on(plan.hosts),
+            volume,
             plan,
             rng,
             now: Duration::ZERO,

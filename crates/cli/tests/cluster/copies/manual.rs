@@ -1,8 +1,10 @@
 //! The manual's pages on copies, as a reader would paste them.
 
+use super::{holds, store_in};
 use crate::runbooks::assert_says;
 use crate::support::rehearsal::{Rehearsal, assert_rehearsed, blocks, sections, set_up_sections};
 use crate::support::{Load, Program, eventually, tallyguard};
+use serde_json::Value;
 use std::process::Command;
 
 const PAGE: &str = "copies.md";
@@ -64,6 +66,38 @@ fn assert_a_unit_serves_the_ledger(operator: &mut Rehearsal) {
     });
 }
 
+fn json_from(operator: &mut Rehearsal, words: &str) -> Value {
+    operator.shell(&format!("tallyguard {words} --json")).parse().unwrap()
+}
+
+/// Leaves host-22's zone down.
+fn assert_an_empty_spare_makes_no_stop_safe(operator: &mut Rehearsal) {
+    // The verdict names only the first volume at risk, so each new name sorts before all others.
+    let mut names = (100..1000).rev().map(|it| format!("asleep-{it}"));
+    // On a crowded machine a spare may get its copy first, and a new volume is then needed.
+    let (volume, verdict) = eventually("a spare has stayed empty", || {
+        let volume = names.next().unwrap();
+        operator.shell(&format!(
+            r#"for host in host-2{{2,5}}; do ssh $host systemctl restart tallyguard-store; done
+            sign_ledger --volume {volume} --copies 3 --space 100MiB
+            echo '{{"op": "put", "key": "a", "value": "1"}}' | on host-23 {volume}
+            until tallyguard volume copies --fewer-than 3 | grep '^0 of'; do sleep 0.1; done
+            for host in host-2{{2,5}}; do ssh $host systemctl stop tallyguard-store; done"#
+        ));
+        let homes = json_from(operator, &format!("volume homes {volume}"))["homes"].take();
+        let (home, spare) = match homes.as_array().unwrap().contains(&"host-21".into()) {
+            true => ("host-21", "host-24"),
+            false => ("host-24", "host-21"),
+        };
+        let verdict =
+            operator.shell(&format!("tallyguard stores safe-to-stop {home} 2>&1 || true"));
+        let report = json_from(operator, &format!("volume copies {volume}"));
+        // A spare that is down, or has a copy on a late disk, gives another reason.
+        (store_in(&report, spare)["why"] == "it is a spare").then_some((volume, verdict))
+    });
+    assert_says(&verdict, &["it is not safe", &format!("{volume:?}: fewer than two other zones")]);
+}
+
 #[test]
 fn no_write_fails_while_every_host_is_rebooted_and_a_disk_is_replaced() {
     let mut operator = set_up_with_stores();
@@ -99,9 +133,10 @@ fn no_write_fails_while_every_host_is_rebooted_and_a_disk_is_replaced() {
     assert_says(&operator.rest(), &["0 of 2 volumes"]);
     assert_a_unit_serves_the_ledger(&mut operator);
 
+    assert_an_empty_spare_makes_no_stop_safe(&mut operator);
     // A zone is down, and host-21 has no spare that could have stood in for it meanwhile.
     let printed = operator.shell(&format!(
-        "for host in host-2{{4,2,5}}; do ssh $host systemctl stop tallyguard-store; done
+        "ssh host-24 systemctl stop tallyguard-store
         TALLYGUARD_TIMEOUT=1; {} 2>&1
         ssh host-21 systemctl is-active tallyguard-store",
         reboot.trim_end()
@@ -130,9 +165,16 @@ fn a_spare_stands_in_for_a_busy_volume_and_carries_its_writes() {
     let printed = operator.shell(&outage[0].replace("ledger", "busy"));
     // On a crowded machine the other spares may stand in too.
     assert_says(&printed, &["copies in 3 zones", "it is down"]);
-    // With a second home down, only the spare's receipts make two zones.
-    operator.shell("ssh $(homes busy | sed -n 2p) systemctl stop tallyguard-store");
+    let places = json_from(&mut operator, "volume homes busy");
+    let host = |role: &str, zone: usize| places[role][zone].as_str().unwrap();
+    // With a second zone down, only the first spare's receipts make two zones.
+    for host in [host("homes", 1), host("spares", 1)] {
+        operator.shell(&format!("ssh {host} systemctl stop tallyguard-store"));
+    }
     load.progress(50);
+    eventually("the first home's spare holds", || {
+        holds(&json_from(&mut operator, "volume copies busy"), host("spares", 0)).then_some(())
+    });
     operator.shell(&outage[1]);
     load.stop_unharmed()[0].survives_in(Program::start(&mut busy_on(&operator, "host-22")));
 }

@@ -2,7 +2,7 @@
 
 use super::signing::{edit_config, sign};
 use super::{await_copies, kv_on, on_host, with_hosts};
-use crate::support::{Load, Mesh, Process, Program, Signal, eventually, freeze, run, signal};
+use crate::support::{Load, Mesh, Process, Program, Signal, freeze, run, signal};
 use serde_json::json;
 use std::collections::BTreeSet;
 
@@ -133,16 +133,11 @@ fn a_running_program_follows_a_store_to_its_new_address() {
     let new = format!("\"{}\"", mesh.local.hosts()[1].host.store);
     edit_config(&mesh, |text| text.replace(&new, &old));
     let launch =
-        ["run", "kv", "--manifest=manifests/ledger.manifest", "--machine=host-0", "--timeout=4"];
-    // On a crowded machine, a boot may outlast so short a timeout.
-    let mut owner = eventually("it boots", || {
-        Some(Program::start(&mut mesh.command(&launch))).filter(|it| it.boot["ok"] == true)
-    });
+        ["run", "kv", "--manifest=manifests/ledger.manifest", "--machine=host-0", "--timeout=60"];
+    let mut owner = Program::start(&mut mesh.command(&launch)).booted();
 
     edit_config(&mesh, |text| text.replace(&old, &new));
     mesh.local.hosts()[2].kill();
-    let put = json!({"op": "put", "key": "key", "value": "1"});
-    eventually("it has followed the store", || {
-        (owner.call(put.clone())["ok"] == true).then_some(())
-    });
+    // This waits out the dial of the old address, and must not fail.
+    owner.put("key", "1");
 }
