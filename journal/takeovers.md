@@ -95,7 +95,7 @@ releases. Every busy volume now calls its spares, which took the saving, and tho
 - A standby that holds a trial loads the volume for each claim, and keeps it until the owner is heard again.
 - A recovery that loses an empty record [stops the volume](bugs/Z813-empty-records-cost-an-idle-volume-its-data.md).
 - Two spares that stand in [unknown to an idle owner](bugs/Z855-unknown-stand-ins-depose-an-idle-owner.md) let a standby replace it.
-- An owner writes no empty record inside a transaction.
+- An owner writes no empty record inside a transaction, and may [dial no restarted store](bugs/Z880-a-long-transaction-keeps-its-owner-from-dialling-a-restarted-store.md).
 - Owners with one copy do not read their heads while idle.
 
 ## The tests

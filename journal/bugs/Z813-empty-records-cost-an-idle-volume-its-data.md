@@ -9,12 +9,13 @@ boot then ended with `mesh_behind`, though the program had lost no write. Releas
 **Cause.** [An owner's empty records](../takeovers.md) are acked like any write, and stores and boots take any later ack for proof of a loss.
 
 **What is fixed.** Spares with no copy are no reason to keep writing. The owner writes only while it misses a home, or a spare that has stood in. It also
-writes once after that time, and once after its boot, to put out of date any copy that it has not heard of.
+writes once after that time, and once after its boot, to put out of date any copy that it has not heard of. That fails while such a spare still stands in.
 
 **Tests.** In the simulator, `stopped_spares_leave_a_recovery_from_old_logs_nothing_to_lose`, which catches the planted bug
 `OwnerDefendsAgainstEmptySpares`, and `a_new_owner_keeps_its_place_beside_two_stand_ins_that_it_has_never_reached`.
 
-**Cost.** [Z855](Z855-unknown-stand-ins-depose-an-idle-owner.md), which loses nothing, and needs at least four cut links.
+**Cost.** [Z855](Z855-unknown-stand-ins-depose-an-idle-owner.md), which loses nothing. Two cut links and two slow restarts are enough, as
+[Z881](Z881-spares-that-outstay-their-homes-restart-depose-an-idle-owner.md) showed.
 
 **What is open.** The same happens while a home and another zone's store are away, or if the recovery loses one of those single records.
 `known_issue_a_recovery_that_loses_only_empty_records_stops_no_volume` shows the first. Three whole fixes were read through, and none has been built:

@@ -3,9 +3,10 @@
 Status: open
 Found by: the author of the fix for [Z813](Z813-empty-records-cost-an-idle-volume-its-data.md), in the model
 
-**How it shows.** The owner reaches every home. Two spares each lose their links to the owner and to their own zone's home, but reach another holder. They
-stand in and miss the owner, and a standby that reaches both takes over. Nothing is lost. It has not been shown on real processes.
-The model counts 30,468 of 1,923,312 cases. That is an upper bound, since it gives the head to stand-ins that reach no holder too.
+**How it shows.** The owner reaches every home. Two spares that it cannot reach stand in, for any reason. They miss the owner, and a standby that reaches
+both takes over. Nothing is lost. In the model, each spare is also cut off from its own zone's home. On real processes, a slow restart of those homes
+was enough, with only the owner's two links cut: see [Z881](Z881-spares-that-outstay-their-homes-restart-depose-an-idle-owner.md).
+The model counts 30,468 of 1,923,312 cases. It gives the head to stand-ins that reach no holder too, which overstates them.
 
 **Cause.** The owner takes those spares for empty, and so writes no empty records.
 
