@@ -1,8 +1,8 @@
 //! Where the mount that holds a directory comes from, as its host's `mountinfo` and the machine's say.
 //!
 //! A path in a container keeps its text when the machine renames what is bound there, or mounts another disk in
-//! its place. Only those tables show it. The rule is that a directory is in place for as long as the path that the
-//! machine had for it still leads to it.
+//! its place. Only those tables show it. The rule is that a directory is in place for as long as one of the paths that
+//! the machine had for it still leads to it, and none leads to another mount.
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{AtFlags, StatxFlags, statx};
@@ -33,7 +33,7 @@ pub struct MountOrigin {
     /// The directory's path in that mount.
     #[serde(serialize_with = "put_path", deserialize_with = "take_path")]
     within: PathBuf,
-    machines: Option<MachinesPath>,
+    machines: MachinesPaths,
 }
 
 /// See proc_pid_mountinfo(5). Its paths stay escaped, since they are only compared.
@@ -47,15 +47,23 @@ struct MountLine {
     point: PathBuf,
 }
 
-/// Where the machine has the directory.
+/// Everywhere that the machine has the directory. Nothing tells which of them a container was given.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+struct MachinesPaths {
+    /// None if only the container has that file system.
+    paths: Vec<MachinesPath>,
+    /// The table has changed since it last showed the directory in place.
+    is_in_question: bool,
+}
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 struct MachinesPath {
     #[serde(serialize_with = "put_path", deserialize_with = "take_path")]
     path: PathBuf,
     /// The mounts along that path that lead elsewhere, and lay beneath it from the start.
     beneath: BTreeSet<u64>,
-    /// The table has changed since it last showed the path in place.
-    is_in_question: bool,
+    /// The mounts that there were then on folders inside it.
+    inside: BTreeSet<u64>,
 }
 
 /// A path need not be text.
@@ -112,13 +120,23 @@ impl MountOrigin {
     }
 
     fn at(bound: MountLine, within: PathBuf, machines: &File) -> io::Result<Self> {
-        let machines = MachinesPath::of(&bound.narrowed_to(&within), machines)?;
+        let machines = MachinesPaths::of(&bound.narrowed_to(&within), machines)?;
         Ok(Self { bound, within, machines })
     }
 
     /// That of the top directory of its mount.
     pub fn of_its_mount(&self, [_, machines]: &[File; 2]) -> io::Result<Self> {
         Self::at(self.bound.clone(), PathBuf::new(), machines)
+    }
+
+    /// For the top of a mount, that which a directory in it would have had at the time.
+    pub fn of_a_directory_in_it(&self, within: &Path) -> Self {
+        let mut origin = Self { within: within.into(), ..self.clone() };
+        for it in &mut origin.machines.paths {
+            it.path.push(within);
+            it.beneath.append(&mut it.inside);
+        }
+        origin
     }
 
     /// The directory's path in its mount.
@@ -134,11 +152,8 @@ impl MountOrigin {
         has_changed: bool,
     ) -> io::Result<bool> {
         let is_renamed = |now: MountLine| now.root != self.bound.root;
-        let is_replaced = self.machines.as_mut().map(|path| {
-            path.is_in_question |= has_changed;
-            path.is_replaced(&self.bound.narrowed_to(&self.within), machines)
-        });
-        Ok(is_replaced.unwrap_or(Ok(false))?
+        self.machines.is_in_question |= has_changed;
+        Ok(self.machines.is_replaced(&self.bound.narrowed_to(&self.within), machines)?
             || MountLine::with_id(hosts, self.bound.id)?.is_some_and(is_renamed))
     }
 }
@@ -172,38 +187,104 @@ impl MountLine {
     }
 }
 
-impl MachinesPath {
-    /// None if only the container has that file system.
-    fn of(bound: &MountLine, table: &File) -> io::Result<Option<Self>> {
+impl MachinesPaths {
+    fn of(bound: &MountLine, table: &File) -> io::Result<Self> {
         let lines = MountLine::all(table)?.collect::<io::Result<Vec<_>>>()?;
-        // The machine may show it at several, and the one that the host uses too is surely meant.
-        let paths = lines.iter().filter_map(|line| line.path_to(bound));
-        let Some(path) = paths.min_by_key(|it| *it != bound.point) else { return Ok(None) };
-        let found = Self { path, beneath: BTreeSet::new(), is_in_question: false };
-        Ok(Some(Self { beneath: found.mounts_along(bound, table)?.1, ..found }))
-    }
-
-    /// Whether one of them leads to `bound`, and the ids of those that do not.
-    fn mounts_along(&self, bound: &MountLine, table: &File) -> io::Result<(bool, BTreeSet<u64>)> {
-        let (mut leads_there, mut others) = (false, BTreeSet::new());
-        for line in MountLine::all(table)? {
-            match line? {
-                line if !self.path.starts_with(&line.point) => {}
-                line if line.path_to(bound).as_ref() == Some(&self.path) => leads_there = true,
-                line => _ = others.insert(line.id),
-            }
+        let mut paths = BTreeSet::from_iter(lines.iter().filter_map(|line| line.path_to(bound)));
+        // One that the host uses too is surely meant.
+        if paths.contains(&bound.point) {
+            paths.retain(|it| *it == bound.point);
         }
-        Ok((leads_there, others))
+        // A second reading has any line that the first has skipped.
+        let again = MountLine::all(table)?.collect::<io::Result<Vec<_>>>()?;
+        let note = |path: PathBuf| {
+            let beneath =
+                [&lines, &again].into_iter().flat_map(|it| mounts_along(&path, bound, it).1);
+            let inside = lines.iter().chain(&again).filter(|it| it.point.starts_with(&path));
+            MachinesPath {
+                beneath: beneath.collect(),
+                inside: inside.map(|it| it.id).collect(),
+                path,
+            }
+        };
+        Ok(Self { paths: paths.into_iter().map(note).collect(), is_in_question: false })
     }
 
     fn is_replaced(&mut self, bound: &MountLine, table: &File) -> io::Result<bool> {
+        self.is_in_question &= !self.paths.is_empty();
         // The second reading makes up for a line that the first has skipped.
         for _ in 0..2 {
             if self.is_in_question {
-                let (leads_there, others) = self.mounts_along(bound, table)?;
-                self.is_in_question = !leads_there || !others.is_subset(&self.beneath);
+                let lines = MountLine::all(table)?.collect::<io::Result<Vec<_>>>()?;
+                let (mut is_reached, mut is_covered) = (false, false);
+                for MachinesPath { path, beneath, .. } in &self.paths {
+                    let (leads_there, others) = mounts_along(path, bound, &lines);
+                    is_reached |= leads_there;
+                    is_covered |= !others.is_subset(beneath);
+                }
+                self.is_in_question = is_covered || !is_reached;
             }
         }
         Ok(self.is_in_question)
+    }
+}
+
+/// Whether one of them leads to `bound`, and the ids of those that do not.
+fn mounts_along(path: &Path, bound: &MountLine, lines: &[MountLine]) -> (bool, BTreeSet<u64>) {
+    let along = lines.iter().filter(|line| path.starts_with(&line.point));
+    let (leading, others): (Vec<_>, _) =
+        along.partition(|line| line.path_to(bound).as_deref() == Some(path));
+    (!leading.is_empty(), others.iter().map(|line| line.id).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::io::Write;
+
+    const ROOT: &str = "1 0 8:1 / /\n";
+    const POOL: &str = "2 1 8:2 / /pool\n";
+    const BIND: &str = "3 1 8:2 /v /srv/v\n";
+
+    fn table(lines: &[&str]) -> File {
+        let mut file = tempfile::tempfile().unwrap();
+        file.write_all(lines.concat().as_bytes()).unwrap();
+        file
+    }
+
+    /// The machine had the directory at `/pool/v` and `/srv/v`, and now has these mounts.
+    fn is_replaced_beside(lines: &[&str]) -> bool {
+        let bound = MountLine::with_id(&table(&["9 8 8:2 /v /data\n"]), 9).unwrap().unwrap();
+        let mut paths = MachinesPaths::of(&bound, &table(&[ROOT, POOL, BIND])).unwrap();
+        paths.is_in_question = true;
+        paths.is_replaced(&bound, &table(lines)).unwrap()
+    }
+
+    #[test]
+    fn another_disk_at_any_of_a_directorys_paths_replaces_it() {
+        assert!(is_replaced_beside(&[ROOT, POOL, BIND, "4 3 8:3 / /srv/v\n"]));
+        assert!(is_replaced_beside(&[ROOT, POOL, "4 1 8:3 / /srv/v\n"]));
+        assert!(is_replaced_beside(&[ROOT, POOL, BIND, "4 2 8:3 / /pool/v\n"]));
+    }
+
+    #[test]
+    fn a_folder_is_replaced_by_a_disk_that_has_come_since_its_mount_was_first_seen() {
+        let (host, disk) = ("9 8 8:2 /v /data\n", "4 2 8:3 / /pool/v/second\n");
+        let has_moved = |at_first: &[&str], folder: &str| {
+            let bound = MountLine::with_id(&table(&[host]), 9).unwrap().unwrap();
+            let top = MountOrigin::at(bound, PathBuf::new(), &table(at_first)).unwrap();
+            let tables = [table(&[host]), table(&[ROOT, POOL, disk])];
+            top.of_a_directory_in_it(folder.as_ref()).has_moved(&tables, true).unwrap()
+        };
+        assert!(has_moved(&[ROOT, POOL], "second"));
+        assert!(!has_moved(&[ROOT, POOL], "first"));
+        assert!(!has_moved(&[ROOT, POOL, disk], "second"));
+    }
+
+    #[test]
+    fn it_stays_in_place_while_one_of_them_is_mounted() {
+        assert!(!is_replaced_beside(&[ROOT, BIND, "4 1 8:3 / /mnt\n"]));
+        assert!(!is_replaced_beside(&[ROOT, POOL]));
+        assert!(is_replaced_beside(&[ROOT]));
     }
 }

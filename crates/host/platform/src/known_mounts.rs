@@ -76,7 +76,15 @@ impl KnownMounts {
                 if !is_reachable && origin.has_moved(tables, true)? {
                     return Ok(true);
                 }
-            } else if let Err(error) = self.lock().add(key, now) {
+                continue;
+            }
+            let top = self.lock().origins.get(&(id, PathBuf::new())).cloned();
+            if let Some(top) = top.filter(|_| !is_reachable)
+                && top.of_a_directory_in_it(now.within()).has_moved(tables, true)?
+            {
+                return Ok(true);
+            }
+            if let Err(error) = self.lock().add(key, now) {
                 tracing::warn!(%error, "cannot note a container's mount for the next platform");
             }
         }
