@@ -23,25 +23,11 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 
 | Bug | What happens |
 |---|---|
-| [Z427](Z427-any-user-read-a-mounted-programs-exit-status.md) | Any user read a mounted program's exit status. |
 | [Z439](Z439-sorts-fail-each-other.md) | Large sorts fail each other, and leave their data in the volume. |
 | [Z440](Z440-temporary-data-is-refused-for-too-long.md) | A refused temporary table never rolls back, and a sort that fits is refused. |
 | [Z441](Z441-late-reads-break-three-rules.md) | Late reads hold up asyncio, are failed by a close, and outlast a timeout. |
 | [Z442](Z442-run-outlasts-its-timeout-on-a-frozen-disk.md) | `run` outlasts its timeout on a frozen disk. |
-| [Z443](Z443-a-burst-of-large-writes-stops-a-hosts-volumes.md) | A burst of large writes stops a host's volumes for good. |
-| [Z444](Z444-a-standby-deposes-a-well-owner.md) | A standby deposes a well owner. |
-| [Z445](Z445-standbys-depose-owners-after-a-recovery.md) | After a recovery, standbys depose owners that should carry on. |
-| [Z446](Z446-a-launch-never-learns-new-addresses.md) | A launch never learns its stores' new addresses. |
-| [Z447](Z447-stores-and-proxies-need-dns.md) | A large mesh's stores, and proxies, stop connecting without DNS. |
 | [Z448](Z448-no-standby-takes-over-after-a-move.md) | No standby takes over after some moves. |
-| [Z449](Z449-a-launch-with-an-earlier-space-cannot-write.md) | A launch with an earlier space takes the volume, and cannot write. |
-| [Z450](Z450-stores-with-thousands-of-volumes-stall.md) | Stores with thousands of volumes hang, and leave some uncopied. |
-| [Z451](Z451-mending-is-slow-or-never-ends.md) | A store never mends over a slow link, and a distant one mends slowly. |
-| [Z452](Z452-one-zone-keeps-a-volume-from-booting.md) | One zone keeps a volume from booting in the others. |
-| [Z453](Z453-no-spare-stands-in-for-a-dead-disk.md) | No spare stands in for a home whose disk is dead. |
-| [Z454](Z454-pins-take-a-volume-past-its-space.md) | Pins take a volume past its space in every store. |
-| [Z455](Z455-stores-keep-room-that-the-register-has-freed.md) | Stores keep room that the register has freed. |
-| [Z456](Z456-stores-report-a-failed-disk-and-a-running-program.md) | Stores report a failed disk or a running program that is none. |
 | [Z457](Z457-upgrading-a-host-stops-mounted-programs.md) | Upgrading a host by the manual stops its mounted programs. |
 | [Z458](Z458-the-units-run-one-program.md) | The shipped units run only one program on a host. |
 | [Z459](Z459-replacing-a-host-moves-a-service-off-its-balancer.md) | Replacing a host moves a service off its load balancer. |
@@ -53,23 +39,16 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z467](Z467-a-crash-stops-the-guides-postgresql.md) | A crash at its start stops the guide's PostgreSQL for good. |
 | [Z468](Z468-a-mount-has-no-bound-on-connections-or-listings.md) | A mount has no bound on its connections or open listings. |
 | [Z469](Z469-a-pack-loses-paths-and-libraries.md) | A pack loses paths through `..`, and calls a packed library missing. |
-| [Z545](Z545-stores-keep-a-retired-volume-whose-cell-is-gone.md) | Stores keep a retired volume for good once its cell is gone. |
 | [Z571](Z571-no-first-write-beside-a-revoked-host-and-an-old-store.md) | No first write beside a revoked host and a store of 0.7. |
-| [Z574](Z574-a-stopped-mark-vouched-for-a-backup.md) | The mark of a stop vouched for a restored backup. |
-| [Z580](Z580-a-container-acked-on-a-disk-that-was-swapped.md) | A container acked writes on a disk that had been swapped. |
-| [Z591](Z591-a-replaced-owner-leaves-no-proof.md) | An owner that is replaced or terminated just after an ack leaves no proof of it. |
-| [Z594](Z594-hosts-that-missed-a-drain-vouch-for-the-old-state.md) | Hosts that missed a lost drain vouch for the old state. |
-| [Z600](Z600-any-user-learns-whether-the-program-failed.md) | Any user learns whether a mounted program has failed. |
 | [Z612](Z612-an-unheard-founder-holds-up-the-activation.md) | An unheard founder holds up the activation. |
-| [Z613](Z613-the-next-recovery-deletes-the-evidence.md) | The next recovery deletes the evidence. |
 | [Z623](Z623-small-deletions-use-up-the-last-way-out.md) | Small deletions use up the room of a volume that is too full. |
-| [Z630](Z630-a-drain-waits-beside-a-store-of-0.7.md) | A drain's last loop waits for good beside a store of 0.7. |
-| [Z632](Z632-a-close-gives-up-on-a-slow-disk.md) | A close gives up on a slow disk, and the samples then exit with 0. |
-| [Z640](Z640-a-slow-rewrite-counts-as-stalled.md) | After a recovery, an owner on slow links exits though its stores are taking its rewrite. |
-| [Z651](Z651-a-quota-that-is-freed-still-refuses-a-write.md) | Under a quota, a write is refused long after room has come back. |
 | [Z660](Z660-an-owner-outlives-a-disk-that-fails-reads-too.md) | An owner with one copy keeps running while its disk fails reads too. |
-| [Z661](Z661-the-first-deletion-is-still-refused.md) | With a few blocks free, a small volume's first deletion is still refused. |
-| [Z670](Z670-a-volume-overfills-a-btrfs-quota.md) | A small volume sometimes overfills a Btrfs quota, and then refuses deletions. |
+| [Z813](Z813-empty-records-cost-an-idle-volume-its-data.md) | Empty records cost an idle volume its data in a recovery from old logs. |
+| [Z823](Z823-a-nearly-outgrown-space-fences-and-cannot-write.md) | A launch with a nearly outgrown space fences the owner, and cannot write. |
+| [Z852](Z852-a-first-write-cuts-off-an-owners-proof.md) | A first write cuts off an owner's proof before it has made its own. |
+| [Z855](Z855-unknown-stand-ins-depose-an-idle-owner.md) | Two stand-ins that an idle owner has not heard of let a standby depose it. |
+| [Z880](Z880-a-long-transaction-keeps-its-owner-from-dialling-a-restarted-store.md) | A long transaction keeps its owner from dialling a restarted store. |
+| [Z881](Z881-spares-that-outstay-their-homes-restart-depose-an-idle-owner.md) | Spares that outstay their homes' restarts let a standby depose an idle owner. |
 
 ## The work on 0.8
 
@@ -89,7 +68,10 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z43](Z43-a-dropped-write-ends-a-healing.md) | A write that was dropped unseen ended a healing that waited for room. | fixed |
 | [Z67](Z67-a-copy-of-a-log-of-0.6-resumes.md) | A copy of a log of 0.6 resumes. | fixed in 0.8, at a cost |
 | [Z70](Z70-a-killed-creation-left-its-manifest-and-its-note.md) | A killed `--new` left its manifest, and its name passed for new. | fixed |
+| [Z272](Z272-a-revoked-owner-keeps-its-standbys-out.md) | An idle owner on a revoked host keeps its standbys out. | fixed. [Z412](Z412-a-revoked-host-read-volumes-and-its-receipts-counted.md) fixed the revoked owner. |
 | [Z351](Z351-a-vacuum-made-a-volume-look-empty.md) | A `VACUUM` made a large volume look empty. | fixed |
+| [Z353](Z353-standbys-beside-lost-or-full-stores.md) | Standbys misjudge an owner beside lost or full stores. | fixed |
+| [Z380](Z380-a-host-could-wind-redis-back-with-a-torn-write.md) | A host could wind Redis back with a torn write. | fixed. A Redis without the guide's script is safe up to writes of 16 MiB, and a stated limit beyond |
 | [Z401](Z401-a-held-back-advance-outlasted-a-disk.md) | A held-back advance outlasted a disk, and lost the volume. | fixed |
 | [Z402](Z402-drains-lost-a-volume-that-another-directory-signed.md) | Drains lost a volume that another directory had signed. | fixed |
 | [Z403](Z403-a-spare-never-became-a-home-after-four-drains.md) | A spare never became a home after four drains. | fixed |
@@ -116,6 +98,7 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z424](Z424-a-saved-commit-was-called-rolled-back.md) | The `sql` sample called a saved `COMMIT` rolled back. | fixed |
 | [Z425](Z425-a-fenced-asyncio-transaction-raised-corrupt.md) | A fenced asyncio transaction raised a false `corrupt`. | fixed |
 | [Z426](Z426-the-gate-turned-a-reset-into-an-orderly-close.md) | The gate turned a reset into an orderly close. | fixed |
+| [Z427](Z427-any-user-read-a-mounted-programs-exit-status.md) | Any user read a mounted program's exit status. | fixed for a program that exits through a shared glibc, and a stated limit for others, for children and for signals |
 | [Z428](Z428-a-write-took-the-room-of-the-next-rewrite.md) | One `UPDATE` left a database unable to take a row. | fixed |
 | [Z429](Z429-a-first-spill-that-did-not-fit-never-ended.md) | A first spill that did not fit never ended, and deletions stopped. | fixed |
 | [Z430](Z430-a-failed-load-wedged-a-small-volume.md) | A failed load wedged a small volume for good. | fixed |
@@ -128,6 +111,19 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z437](Z437-a-renewal-waited-for-room-for-ever.md) | An owner on a tight disk hung after a recovery. | fixed |
 | [Z438](Z438-a-moment-without-descriptors-ended-a-volume.md) | A moment without descriptors ended a volume with one copy. | fixed |
 | [Z442](Z442-a-read-failed-after-its-segment-was-replaced.md) | A read failed after its segment had been replaced. | fixed |
+| [Z443](Z443-a-burst-of-large-writes-stops-a-hosts-volumes.md) | A burst of large writes stops a host's volumes for good. | fixed |
+| [Z444](Z444-a-standby-deposes-a-well-owner.md) | A standby deposes a well owner. | fixed |
+| [Z445](Z445-standbys-depose-owners-after-a-recovery.md) | After a recovery, standbys depose owners that should carry on. | fixed |
+| [Z446](Z446-a-launch-never-learns-new-addresses.md) | A launch never learned its stores' new addresses. | fixed |
+| [Z447](Z447-stores-and-proxies-need-dns.md) | A large mesh's stores, and proxies, stopped connecting without DNS. | fixed |
+| [Z449](Z449-a-launch-with-an-earlier-space-cannot-write.md) | A launch with an earlier space took the volume, and could not write. | fixed |
+| [Z450](Z450-stores-with-thousands-of-volumes-stall.md) | Stores with thousands of volumes hung, and left some uncopied. | fixed |
+| [Z451](Z451-mending-is-slow-or-never-ends.md) | A store never mended over a slow link, and a distant one mended slowly. | fixed |
+| [Z452](Z452-one-zone-keeps-a-volume-from-booting.md) | One zone kept a volume from booting in the others. | fixed |
+| [Z453](Z453-no-spare-stands-in-for-a-dead-disk.md) | No spare stands in for a home whose disk is dead. | fixed |
+| [Z454](Z454-pins-take-a-volume-past-its-space.md) | Pins took a volume past its space in every store. | fixed |
+| [Z455](Z455-stores-keep-room-that-the-register-has-freed.md) | Stores kept room that the register had freed. | fixed |
+| [Z456](Z456-stores-report-a-failed-disk-and-a-running-program.md) | Stores reported a failed disk or a running program that was none. | fixed |
 | [Z462](Z462-a-lost-cell-or-an-unlaunched-volume-blocked-the-counts.md) | A lost cell or an unlaunched volume blocked the counts. | fixed |
 | [Z463](Z463-a-merge-dropped-the-hosts.md) | A merge dropped the hosts in silence. | fixed |
 | [Z500](Z500-a-lost-drain-hid-lost-writes.md) | If a recovery lost a drain, the old manifest booted on the old state. | fixed, if a store of the two zones that answer knows of the drain |
@@ -142,6 +138,7 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z542](Z542-a-seed-was-larger-than-its-space.md) | A seed was larger than its space. | fixed |
 | [Z543](Z543-a-seed-was-refused-for-an-old-state.md) | A seed was refused because the store held an old state. | fixed |
 | [Z544](Z544-one-copy-was-signed-while-the-stores-were-silent.md) | One copy was signed while the stores were silent. | fixed |
+| [Z545](Z545-stores-keep-a-retired-volume-whose-cell-is-gone.md) | Stores kept a retired volume for good once its cell was gone. | fixed |
 | [Z546](Z546-a-store-removed-a-running-seeds-drafts.md) | A store removed a running seed's drafts. | fixed |
 | [Z560](Z560-usage-missed-the-small-keys.md) | `usage` missed the small keys beside large values. | fixed |
 | [Z561](Z561-every-new-connections-transaction-failed.md) | With a connection for each request, every write transaction failed. | fixed |
@@ -152,9 +149,11 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z570](Z570-the-count-reported-files-that-were-not-lost.md) | The count reported lost files, though none were lost. | fixed |
 | [Z572](Z572-a-failed-seed-filled-a-disk-for-good.md) | A failed seed filled a store's disk for good. | fixed |
 | [Z573](Z573-a-second-signing-brought-a-drained-group-back.md) | A second signing with the new key brought a drained group back. | fixed |
+| [Z574](Z574-a-stopped-mark-vouched-for-a-backup.md) | The mark of a stop vouched for a restored backup. | fixed |
 | [Z575](Z575-one-zones-word-healed-a-lost-disk.md) | One zone's word healed a lost disk. | fixed |
 | [Z576](Z576-a-lost-disk-passed-for-a-kept-one.md) | A lost disk passed for a kept one. | fixed |
 | [Z577](Z577-a-segment-restored-in-place-got-receipts.md) | A segment that was restored in place got receipts unhashed. | fixed |
+| [Z580](Z580-a-container-acked-on-a-disk-that-was-swapped.md) | A container acked writes on a disk that had been swapped. | fixed |
 | [Z581](Z581-a-repeated-rsync-no-longer-mended-a-large-copy.md) | After a failed sync, a repeated copy no longer mended a large volume. | fixed |
 | [Z582](Z582-a-mount-exited-in-the-middle-of-a-healing.md) | A mount exited in the middle of a healing. | fixed |
 | [Z583](Z583-a-slow-disk-failed-every-other-boot.md) | A slow disk failed every other boot. | fixed |
@@ -163,9 +162,12 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z586](Z586-a-close-read-the-cache-where-data-is-journalled.md) | A close read the cache where data is journalled. | fixed |
 | [Z587](Z587-verify-failed-on-a-disk-that-went-read-only.md) | `volume verify` failed on a disk that had turned read-only. | fixed |
 | [Z590](Z590-safe-to-stop-forgot-a-drain-after-a-recovery.md) | After a recovery in the middle of a drain, `safe-to-stop` let a needed store stop. | fixed |
+| [Z591](Z591-a-replaced-owner-leaves-no-proof.md) | An owner that is replaced or terminated just after an ack leaves no proof of it. | fixed, but for a kill that no launch or store outlives |
 | [Z592](Z592-an-old-backup-was-called-forked.md) | After a healing, a plain backup was refused as `forked`. | fixed |
 | [Z593](Z593-an-owner-with-copies-hung-on-tight-stores.md) | With three copies, an owner hung after a recovery if its stores had no room. | fixed |
+| [Z594](Z594-hosts-that-missed-a-drain-vouch-for-the-old-state.md) | Hosts that missed a lost drain vouch for the old state. | fixed |
 | [Z595](Z595-a-refused-plan-exited-with-0.md) | `stores plan` exited with 0 though silent stores had kept it from planning. | fixed |
+| [Z600](Z600-any-user-learns-whether-the-program-failed.md) | Any user learns whether a mounted program has failed. | fixed with Z427 |
 | [Z601](Z601-a-threads-exit-left-its-process-alive.md) | A thread's failing exit left its process alive. | fixed |
 | [Z602](Z602-a-shells-exit-became-a-segfault.md) | A shell's failing exit became a segmentation fault. | fixed |
 | [Z603](Z603-a-boot-took-back-synced-bytes.md) | A boot took back bytes that were synced and served. | fixed |
@@ -173,13 +175,47 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z605](Z605-a-right-guess-left-a-timer-behind.md) | A right last guess left a timer that ended a later lockout. | fixed |
 | [Z610](Z610-a-keeper-on-a-wildcard-address-went-unheard.md) | A keeper on a wildcard address went unheard. | fixed |
 | [Z611](Z611-a-plan-passed-over-a-recovered-cells-revocation.md) | A plan passed over a recovered cell's revocation. | fixed |
+| [Z613](Z613-the-next-recovery-deletes-the-evidence.md) | The next recovery deletes the evidence. | fixed |
 | [Z614](Z614-a-hook-for-errors-hid-a-commit-in-doubt.md) | SQLAlchemy's hook for errors hid a commit that was in doubt. | fixed |
 | [Z620](Z620-the-rule-for-room-and-the-reserve-disagreed.md) | A checkpoint could not use the reserve that the rule had counted. | fixed, with Z624 |
 | [Z621](Z621-volumes-under-one-quota-ended-each-other.md) | Small volumes under one quota ended each other. | fixed |
 | [Z622](Z622-a-write-was-refused-after-room-had-come-back.md) | A write was refused long after room had come back. | fixed, but for [a quota](Z651-a-quota-that-is-freed-still-refuses-a-write.md) |
 | [Z625](Z625-refused-writes-starved-the-spill.md) | Refused writes starved the spill that would have made their room. | fixed |
+| [Z630](Z630-a-drain-waits-beside-a-store-of-0.7.md) | A drain's last loop waits for good beside a store of 0.7. | fixed |
 | [Z631](Z631-a-failed-write-did-not-read-the-disk-for-damage.md) | After a failed write, nothing read the disk for damage. | fixed |
+| [Z632](Z632-a-close-gives-up-on-a-slow-disk.md) | A close gives up on a slow disk, and the samples then exit with 0. | fixed |
+| [Z640](Z640-a-slow-rewrite-counts-as-stalled.md) | After a recovery, an owner on slow links exits though its stores are taking its rewrite. | fixed |
 | [Z650](Z650-the-last-way-out-refused-every-deletion.md) | The room that is kept for a last deletion refused every deletion. | fixed in part; see [Z661](Z661-the-first-deletion-is-still-refused.md) |
+| [Z651](Z651-a-quota-that-is-freed-still-refuses-a-write.md) | Under a quota, a write was refused long after room had come back. | fixed |
+| [Z661](Z661-the-first-deletion-is-still-refused.md) | With a few blocks free, a small volume's first deletion was still refused. | fixed |
+| [Z670](Z670-a-volume-overfills-a-btrfs-quota.md) | A small volume sometimes overfilled a Btrfs quota, and then refused deletions. | fixed, though which of its routes the failing run took is not known |
+| [Z720](Z720-a-redial-in-the-middle-of-a-record-stops-a-volume.md) | A redial in the middle of a record stopped a volume. | fixed |
+| [Z730](Z730-a-store-needs-a-descriptor-for-each-volume.md) | A store needed a descriptor for each volume. | fixed |
+| [Z750](Z750-writes-were-slower-than-in-0.7.md) | Writes were slower than in release 0.7. | fixed, but for about 3% of a fleet's CPU |
+| [Z751](Z751-a-proof-passed-for-room-being-made.md) | The proof of an ack passed for room that was being made. | fixed |
+| [Z770](Z770-the-nodes-text-logs-stalled-their-syncs.md) | The nodes' text logs stalled their syncs. | fixed |
+| [Z780](Z780-a-development-meshs-recovery-raced.md) | `dev --recover` failed if one cell opened before another was planned. | fixed |
+| [Z800](Z800-a-container-that-binds-the-parent-acks-under-a-new-disk.md) | A container that bound the parent folder acked under a new disk. | fixed |
+| [Z801](Z801-a-reader-on-a-full-disk-leaves-no-proof.md) | A proof that could not be left was never tried again. | fixed |
+| [Z802](Z802-a-relaunch-passes-if-the-container-has-the-same-path.md) | A relaunch in a replaced directory passed if the container had the machine's own path. | fixed |
+| [Z803](Z803-a-long-write-was-refused-with-room-to-spare.md) | A long write ended a mounted program whose space was half empty. | fixed where the write can fit |
+| [Z804](Z804-stores-that-outlive-an-ack-do-not-prove-it.md) | Stores that outlived an ack did not prove it if the cell had died. | fixed, as far as a store has heard of the ack |
+| [Z805](Z805-a-chmod-makes-stores-forget-their-acks.md) | A store that counted as a new disk forgot the acks that it had noted. | fixed |
+| [Z810](Z810-no-takeover-once-spares-of-0.7-stand-in.md) | No takeover once spares of release 0.7 stand in. | fixed, and never released |
+| [Z811](Z811-a-long-transaction-stops-the-beats.md) | A long transaction stops the beats. | fixed, and never released |
+| [Z812](Z812-an-empty-record-stops-reads.md) | An empty record stops an idle owner's reads. | fixed, and never released |
+| [Z820](Z820-an-idle-full-volume-took-a-shared-quota.md) | An idle full volume took a shared quota, and ended its neighbours. | fixed |
+| [Z821](Z821-hosts-kept-a-given-up-cells-charter.md) | Stores kept a retired volume if their hosts had known its cell. | fixed |
+| [Z822](Z822-a-proxy-dialled-a-names-old-address.md) | A proxy dialled the old address of a name that had moved. | fixed |
+| [Z830](Z830-a-restored-directory-past-the-512th-got-receipts.md) | Past the 512th volume, a store gave receipts from a directory that was put back. | fixed |
+| [Z831](Z831-a-restarted-store-was-ready-with-no-copy.md) | A restarted store passed `/readyz`, though it had no copy. | fixed |
+| [Z840](Z840-the-benchmark-called-copies-in-two-zones-mended.md) | The benchmark called three copies in two zones mended. | fixed |
+| [Z850](Z850-a-running-store-sealed-a-restored-backup.md) | A running store sealed a backup that had been copied over it. | fixed |
+| [Z851](Z851-a-first-write-removed-the-inherited-proof.md) | A first write removed the inherited proof before it had made its own. | fixed |
+| [Z870](Z870-a-spare-vouched-for-a-segment-that-it-was-deleting.md) | A spare vouched for a segment that it was deleting. | fixed |
+| [Z885](Z885-only-one-of-a-directorys-paths-was-watched.md) | A container acked under a new disk, if the machine had its directory at two paths. | fixed |
+| [Z886](Z886-unmounting-an-unused-path-ended-a-program.md) | Unmounting a path that a container never used ended its program. | fixed |
+| [Z887](Z887-a-second-volume-launched-under-a-new-disk.md) | A container's first launch of a second volume passed under a new disk. | fixed |
 
 ## The work on 0.7
 

@@ -29,3 +29,5 @@ every beat would have doubled the stores' load. An idle owner also reads its hea
 **Cost.** 40,000 idle owners read 2,000 heads a second.
 
 **What the tester of its fix in 0.8 tried.** With an idle owner on a revoked host, in the middle of a drain, its standby took over after one second with the last write.
+
+**What the tester of its fix in 0.8 tried.** One-way cuts in three runs of random faults left no volume without a writer once they ended. The reading every 20 s brought Z811. Revocations were not tried.

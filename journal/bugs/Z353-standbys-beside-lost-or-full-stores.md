@@ -19,3 +19,5 @@ gives the owner 2 s more. A lower vote alone deposes well owners, as the model s
 bugs `SilenceIsProof` and `OwnerNeverDefends`.
 
 **Cost.** While stores in two zones are down, even two spares, every idle owner of the group writes an empty record of 126 bytes each 750 ms.
+
+**What the tester of its fix in 0.8 tried.** A dead host's volume acked again in 0.8 to 1.5 s, beside spares that stood in, had left, or were wiped, frozen or full, and in about 4 s if another zone's store was down or had a dead disk. Beside stores of 0.7, a standby that had once found the spares empty never took over (Z810).

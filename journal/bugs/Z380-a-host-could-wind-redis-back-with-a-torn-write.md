@@ -35,3 +35,5 @@ Nothing is taken back, and nothing waits for the writer. That page has the cost.
 **Tests.** `the_guides_redis_keeps_the_writes_after_a_torn_transaction` cuts the log with `truncate`. `redis_by_itself_keeps_its_writes_though_it_is_killed_after_a_piece_of_one` cuts it as a host would, and fails without either half of the third fix.
 
 **What the tester of its second fix tried.** 280 writes of mixed sizes, flags and calls all survived a restart, 46 kills and stops of eight writers left no cut write, and bare Redis kept every answered transaction through 24 kills and aborts. But a boot takes back a killed writer's part even after the program has synced it and answered (Z603), and that step can keep a damaged file from being removed (Z604).
+
+**What the tester of its fix in 0.8 tried.** 2,100 mixed writes, maps, truncations and sendfile calls matched a model, four readers followed a growing file rightly, bare Redis kept every transaction of up to 12 MB through 12 kills, PostgreSQL survived two, and Node, Go and shell tools wrote the right bytes. But one overwrite of 16 MiB ends a launch whose space of 100 MiB is half full, which release 0.7 did not (Z803).

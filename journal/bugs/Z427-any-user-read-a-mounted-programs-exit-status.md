@@ -16,3 +16,5 @@ Worse, a signal could interrupt the wait. [A thread's exit left its process aliv
 **Tests.** `the_host_does_not_learn_the_programs_exit_code` and `every_way_to_exit_through_the_c_library_hides_the_code_and_runs_its_handlers` fail without it. The two tests after them show the limits.
 
 **What the listener's tester tried.** Go, Node, bash and PostgreSQL got the right exit codes, also beside writers and signals. But any user still learns whether the code was 0 (Z600), a worker thread's exit(1) can leave its process alive (Z601), and dash's `exit 3` can become a segmentation fault (Z602).
+
+**What its tester tried.** Python, Node, bash, Go and PostgreSQL ended with the right codes, also through an exec, a thread's `_exit` and a child, and their output was flushed. The host's view of the code was not tried again.

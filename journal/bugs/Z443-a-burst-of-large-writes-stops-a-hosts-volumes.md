@@ -15,3 +15,5 @@ take turns for it. A store drops only a link that has stood still for 10 s, and 
 **Tests.** `a_store_drops_no_link_whose_piece_is_still_arriving`, `a_store_answers_every_read_of_a_burst`, `a_link_that_is_over_its_machines_share_is_dropped_only_once_it_has_stalled`
 
 **Cost.** That page has it, and what failed. The first version made [Z720](Z720-a-redial-in-the-middle-of-a-record-stops-a-volume.md) likely.
+
+**What its tester tried.** 100 programs each put 1 MB over 150 Mbit/s, while two stores were cut off, killed or wiped in mid-burst. Every write was acked within 20 s, and one store's files alone then had them all.

@@ -21,3 +21,5 @@ an owner [sends small pieces and beats between them](../moving-work.md).
 
 **What failed.** The review's rule alone still deposed an owner after a cut of under a second, and after two hosts rebooted with new standbys. Both were
 found by reading, and shown in the simulator. Counting appends as beats is unsafe, since an owner withholds beats on purpose.
+
+**What its tester tried.** Idle and busy owners kept their place through cuts between all hosts of 0.7 to 15 s, partitions with a stand-in, and paused, frozen, full and dead stores, as did full volumes and open SQL transactions; 62 random networks deposed no well owner. The fix brought Z811 (a slow transaction stops the beats), Z812 (a stuck empty record stops reads) and Z813 (empty records count as proof of loss).

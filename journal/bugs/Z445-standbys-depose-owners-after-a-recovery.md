@@ -16,3 +16,5 @@ owner, in this cell. The timeout counts from when the stores would let the stand
 `its_wait_begins_only_when_the_spares_that_both_need_are_back`, which catch the planted bug `RenewalGetsNoTime`.
 
 **Cost.** A standby that is launched after a recovery now waits a timeout too, where it waited a second. A plain launch does not wait.
+
+**What its tester tried.** Idle, full and SQL owners carried on through recoveries beside standbys, with an empty record in flight. With the owner dead, a standby took over about 2 s after its timeout of 3 or 30 s.

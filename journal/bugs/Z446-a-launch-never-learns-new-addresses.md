@@ -19,3 +19,5 @@ A standby says that it is ready only once it hears two zones.
 
 **Cost.** Each `run` has up to two more threads, which sleep, and one with copies looks up at most six names every 5 s. A dial costs one more `openat`. A `run` that is killed
 leaves a small directory, which the next one removes. A program that was built with the SDK of 0.7 still keeps its first addresses.
+
+**What its tester tried.** An owner, a standby and a mounted program in a container followed all three stores to new addresses, and stores and launches started while DNS failed or was silent. If the launch's directory is deleted, `run` warns and does not make it again.

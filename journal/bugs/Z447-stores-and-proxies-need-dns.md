@@ -16,3 +16,5 @@ never forgets an address. The proxy and `attest` use the same resolver as everyt
 
 **Cost.** A host needs the new plan, and not only the new config, to dial a new peer that is listed by name. An export has both. In a mesh of 2,000 named hosts, a store makes
 about one lookup a second, by the code, where it made 67.
+
+**What its tester tried.** Stores restarted and were dialled again without DNS. But a proxy now dials the old address of a name that has moved, so its first client waits 30 s or is reset (Z822).

@@ -26,3 +26,7 @@ owner. These were weighed, and none was built:
 | Mark the record until its next claim | It changes every program's frames. |
 
 **Expected to fail.** `known_issue_a_move_to_a_cell_that_was_once_recovered_makes_no_boot_need_two_whole_zones`.
+
+**What its tester tried.** The script of the drain passed, and that of the once-recovered cell still shows the open bug.
+
+**What its tester tried.** Not tried, for lack of time.

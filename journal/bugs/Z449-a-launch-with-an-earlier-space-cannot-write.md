@@ -15,3 +15,5 @@ format that stores of 0.7 parse.
 **Test.** `a_launch_with_an_earlier_space_is_refused_and_leaves_the_owner_alone`.
 
 **Cost.** One sum for each boot. A waiting standby holds no state, so it finds out only when it would take over.
+
+**What its tester tried.** Files just below the earlier space still let that launch fence the owner and then refuse every put (Z823). Deletions worked at every size that was tried, up to 99.4 of 100 MiB.

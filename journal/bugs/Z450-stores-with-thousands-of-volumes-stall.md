@@ -18,3 +18,7 @@ Counting a peer's trials was quadratic too, and no longer is.
 `volume copies` has since come to count zones, and two are left. A copy that counts the stores on each volume's row passes.
 
 **Cost.** With 20,000 volumes, the metrics are up to eight seconds old, and news of a peer takes a second to reach the last volume.
+
+**What its tester tried.** Spares made all 14,000 copies of 7,000 volumes within 40 s. But a restarted store passes `/readyz` on an empty census until its first lap ends, which 0.7 does not (Z831).
+
+**What its tester tried.** The lost disk's script passed. The spares' script made all 14,000 copies in 40 s, and exits 1 only because its last step now counts zones.

@@ -16,3 +16,5 @@ outlasts its link. The slow link now carries 27 MB for those 24, and the distant
 `a_slow_link_that_both_peers_share_carries_little_twice` and `a_large_file_passes_a_link_that_keeps_breaking`. Their clock is simulated.
 
 **Cost.** Each link may hold 24 MiB that is not yet on the disk. A mending store peaked at 144 MiB, where it had taken 29.
+
+**What its tester tried.** A wiped store mended up to 100 MB over links that were slow or broke every 2 to 3 MB, through five kills, and onto a disk with only 200 KB more than the files and one log's draft. It always ended whole, with no draft left and at most 78 MiB of memory. Files of over 31 MB were not tried.

@@ -18,3 +18,5 @@ The ten volumes of the first script now boot in 1.8 s.
 
 **Cost.** A fetch of up to 16 MiB that a program waits for comes from every zone, so twice or three times, while the links have slack. A race takes room for up to three drafts of a file.
 A boot whose head is really gone from the second zone tries the next after 2 s, and no longer at once.
+
+**What its tester tried.** With either peer held to 0.2 or 2 Mbit/s, a wiped store mended 60 MB in 1 to 6 s. Races for a checkpoint of 14 MB on a nearly full disk ended well. Lying peers were not tried.

@@ -17,3 +17,7 @@ faulty disk is probed every few seconds, so a short fault calls nobody. The owne
 So the greeting forgives what two zones have already.
 
 **Cost.** One probe every four seconds while a disk has a fault.
+
+**What its tester tried.** Spares that were called during a slow removal held if all their files were already listed (one run with kv, one with SQL). Two spares' leaving beside a home's return was only read, and looks sound, since each needs all three homes' word.
+
+**What its tester tried.** With two homes' disks dead, spares stood in and the owner's longest wait was 0.4 s. Three runs of 7 minutes with wipes, cuts, power cuts and stuttering disks, two of them with stores and programs of 0.7 mixed in, lost no ack.

@@ -14,3 +14,7 @@ check of an append, so it also holds in a store that lags and fetches. Ending pi
 **Test.** `launches_that_never_claim_take_no_volume_past_its_space_and_evict_no_other_machines`.
 
 **Cost.** A boot beside a busy owner of a nearly full volume can lose its pin, and then starts again from the next head.
+
+**What its tester tried.** Boots were frozen early beside an owner that rewrote 60 MB in a space of 100 MiB, and others were slowed twentyfold. A store never held over 107 MiB, every takeover ended and no value was wrong, but the load was light and most of the frozen boots had already claimed.
+
+**What its tester tried.** Its unchanged scripts passed. In seven recorded runs no store of this release passed the signed space, while stores of 0.7 in a mixed mesh did.

@@ -16,3 +16,5 @@ so it never trusted them.
 `after_two_quick_drains_the_first_host_deletes_its_copy_once_its_plan_has_the_latest_group`.
 
 **Cost.** While a store refuses volumes for room, it reads up to 500 heads a second on average, and each at most every 2 s.
+
+**What its tester tried.** Three drains within five seconds, with hosts listed by name and once with the first store down, left three copies and every value, and the old hosts deleted theirs a minute later. A new volume got a retired one's room at once.

@@ -19,3 +19,5 @@ every host is touched together, no peer has the rest either. So the store waits 
 
 **Cost.** The first write after such a change waits for one reading of the log. A `chmod` that changes no mode still looks like a restore to a segment, so the store hashes those again
 before its next receipt.
+
+**What its tester tried.** `chmod -R`, `chown -R` and `cp -al` on all three stores, several times a second under small and large writes, cost no write and no disk failure, and two logs that were restored in place gave no ack. An idle owner was still named after 40 s, and a frozen one was not after 18 s.

@@ -16,3 +16,5 @@ Having `cell give-up` wait for the stores would not have helped one that is down
 **Tests.** `stores_delete_a_retired_volume_whose_cell_has_been_given_up` and `a_given_up_cells_tombstone_counts_only_once_every_listed_cell_lacks_the_volume`.
 
 **Cost.** An export grows by each retired cell's rows, which name no volume, and a store's host checks them every 30 s. A cell that was lost has signed no rows, so its volumes keep their room.
+
+**What its tester tried.** Its first script still fails, since `rsync -r` leaves the given-up cell's charter on every host (Z821). With that file removed, the stores deleted the retired volume and kept both live ones that had moved out of the cell.

@@ -25,3 +25,5 @@ The name is not hidden, since `cp backup/* store` skips the history and still pu
 **Cost.** One more file, and one `fstat` of it each second. A store's directory counts as new if the owner, mode or links of those files change, so each volume must then be launched once before the count passes.
 
 **What its tester tried,** before the seal. Its script passes. The count stayed clean after each of six stores was killed, and after each was stopped and copied to a new directory.
+
+**What its tester tried.** Its script passes. But a store that counts as a new disk, as after `chmod -R`, also forgets the acks that it has noted (Z805).

@@ -23,3 +23,5 @@ It costs a launch in a container two or three more readings of the tables, and o
 a new container that rightly binds the renamed directory could be taken for the old one, and be refused for good. [The limits](../../docs/understand/limits.md#a-container-launches-in-a-directory-that-was-replaced) state both.
 
 **What its tester tried,** before that. Its script passes for a mounted and for a swapped disk.
+
+**What its tester tried.** A container that binds the volume's directory at another path acks nothing under a new disk, and its relaunch is refused. But one that binds the parent folder acks on (Z800), and a relaunch passes if the container has the machine's own path (Z802).

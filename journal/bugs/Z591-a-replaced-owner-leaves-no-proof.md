@@ -33,3 +33,5 @@ With three copies the same holds if the stores stop before they have read that h
 
 **Cost.** None for a write, or for a launch that writes within a second or follows a close. Otherwise one small file and two syncs, and one removal before the first write. A store appends one entry to its history
 for each reading that finds a new write, off the path of writes.
+
+**What its tester tried.** The proof outlasted three readers with one copy, and stopped or killed stores with three, and honest recoveries raised no false alarm, also after an upgrade from 0.7. But a reader on a full disk leaves no proof and never tries again (Z801), and stores note nothing if the cell dies within two seconds (Z804).

@@ -23,3 +23,5 @@ It rests on the export: a mesh directory that has not been merged with the one t
 **Test.** `nor_does_one_whose_stores_have_not_heard_of_the_drain`, with the planted bug `DrainedZoneCountsAsWhole`, and `an_owner_carries_on_with_old_exports_in_three_zones_or_once_one_of_two_has_the_new`.
 
 **Cost.** After a recovery, while any store of a group is away, its volumes wait until a host of the two whole zones has the export. The runbook gives it to every host straight away. `stores safe-to-stop` assumes that they have it.
+
+**What its tester tried.** Its script passed in one run. With a zone off and the export 36 s late, a running owner waited and then carried on, and a boot was `unavailable` until the export came, though its error does not name the export.

@@ -10,3 +10,5 @@ Found by: a tester of the mount's fixes
 **Fix.** The listener is [undone](../exit-codes.md#why-it-was-undone). The library that replaced it takes the same steps for 0 as for any other code. The tester's script then guessed 8 of 16 bits, which is chance.
 
 **Test.** `the_host_does_not_learn_the_programs_exit_code` covers the code. No test watches `/proc` during an exit.
+
+**What its tester tried.** The library was read, and no step was found that depends on the code. The guessing script was not run again.

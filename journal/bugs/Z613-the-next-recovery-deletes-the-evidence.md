@@ -14,3 +14,5 @@ unless the disk was away throughout. That needs no mark, and covers a disk that 
 **Test.** `a_log_that_no_plan_has_read_outlasts_the_next_recovery`, in `crates/cli/tests/cluster/recovery/late_disks.rs`.
 
 **Cost.** Such a log stays until the operator deletes it. So does that of a disk which missed a whole identity, though it may prove nothing.
+
+**What its tester tried.** Its script passes, and reading the change showed no other route.

@@ -13,3 +13,5 @@ The boot did ask it, but two old zones answered while the new store was still ma
 **Test.** `a_drain_lets_the_new_home_read_the_head_before_the_claim_but_goes_on_without_a_dead_one`, in the simulator. The tester's case was not run again with a real store of 0.7.
 
 **Cost.** A drain's launch is up to 1.5 s slower while one of its homes is down. A new store that is slower than that, or a program of 0.7, still needs the second launch that the runbook has.
+
+**What its tester tried.** The first script passes, also with the third zone's store down. With the new home paused, a launch with a timeout of 1 s still boots, after 1.55 s, but beside a store of 0.7 the count then asks for a second launch as before.

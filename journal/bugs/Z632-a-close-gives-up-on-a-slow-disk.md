@@ -18,3 +18,5 @@ A sample still exits with 0 if its close waited for the mesh. That happens only 
 
 **What failed.** In its tester's case the close now takes 61 s, and heals the volume. It reads 30 MB at 1 MB a second, and then the checkpoint that replaces them. The tester's script waits only
 60 s, so a copy that waits longer was run. Reading the newest files first did not bring the close under 60 s, and was undone.
+
+**What its tester tried.** With copies, a close exited 0 beside stores that were dead or cut off, and waited 42 s for a spill over a slow link with a timeout of 3 s. A slow disk with one copy was not tried.

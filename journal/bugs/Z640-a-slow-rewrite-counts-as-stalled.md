@@ -13,3 +13,5 @@ after another cannot keep the owner waiting for ever, and Z593 stays fixed. A st
 **Test.** `an_owner_carries_on_for_as_long_as_slow_links_take_its_state`
 
 **Cost.** 48 bytes for each volume. If the links of two zones break in the middle, the bytes that are sent again count for nothing, and the owner can still exit.
+
+**What its tester tried.** Its script passed with one store killed and restarted in the middle of the slow rewrite.

@@ -12,3 +12,5 @@ Found by: the second tester of the rule for room
 **Test.** `no_write_is_too_large_on_an_old_answer_about_a_quota`, in `crates/cli/tests/cluster/room.rs`.
 
 **Cost.** That write waits for the look, for up to 1 s, and so do the volume's other calls. If the look takes longer, the write is `unavailable`. Room can take 2 s to show.
+
+**What its tester tried.** Its script passes, also with a mount. But the probes of an idle full volume now take a shared quota, and end a small neighbour with `io` (Z820).

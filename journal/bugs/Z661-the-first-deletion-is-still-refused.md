@@ -14,3 +14,5 @@ Found by: the tester of the fixes of Z631 and Z650
 **Cost.** Each launch can take 2 KiB more of the room that Z623's fix keeps for one large deletion.
 
 **What is left.** With under about 16 KiB free, no checkpoint is begun even of an emptied volume, so it needs a few more blocks before it takes a write.
+
+**What its tester tried.** Its script passes in its default form. Nothing else was tried.

@@ -17,3 +17,5 @@ Found by: the project's own random test of full disks
 **Tests.** `and_out_of_a_full_quota` is the random test, which runs by default again. `a_look_for_a_quota_that_fails_is_made_again_and_forgets_none` is beside it in `crates/cli/tests/cluster/room.rs`, and `writes_do_not_outrun_a_slow_answer_about_the_room` is in `crates/program/sdk/tests/volume/room.rs`.
 
 **Cost.** A small volume's writes wait for a slow look, after 2 MiB.
+
+**What its tester tried.** Fast writes under Btrfs quotas of 24 and 70 MiB stopped with `too_large`, and after a kill every deletion was taken. That was one run each.

@@ -18,3 +18,5 @@ lacks two zones dials again if a store has taken part of the record and then not
 
 **What failed.** On paper, a first piece of one byte that makes a store of 0.7 forget on purpose. It helps only if the owner knows whether that store has
 any of the record, and an answer can be lost with its link.
+
+**What its tester tried.** About 50 rounds of writes of up to 1 MB ran over breaking links, with stores killed and wiped, and with programs or stores of 0.7 in three mixes. After each, a power cut's image of one store had every acked write. SQL transactions of up to 64 MB passed cuts, kills and pauses. Writes stop while every link breaks before one checkpoint has passed, as the journal leads one to expect.

@@ -13,3 +13,5 @@ That was read from the code, and not run. The shipped units allow a million.
 **Test.** `many_volumes_take_few_descriptors_and_the_last_still_notices_a_restore`. Six stores then kept 20,000 volumes each under that limit.
 
 **Cost.** A few more system calls for each operation on those other volumes. We did not time them.
+
+**What its tester tried.** Past the 512th volume, a directory that is put back between a boot and its first write gets receipts for files that it lacks, which 0.7 does not (Z830). One that is put back before the boot is noticed.

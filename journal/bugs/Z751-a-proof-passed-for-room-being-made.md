@@ -10,3 +10,5 @@ Found by: the fixer of the rule for room, when `launches_on_a_full_disk_boot_lea
 **Fix.** A boot notes which logs have only a header, and those promise no room.
 
 **Test.** `the_proof_of_an_ack_does_not_pass_for_room_that_is_being_made`, in `crates/program/sdk/tests/volume/room.rs`.
+
+**What its tester tried.** Only read. Six full volumes that were killed and launched again took every deletion, but its own sequence of three launches was not run.

@@ -12,3 +12,5 @@ Found by: the tester of the fix of [Z580](Z580-a-container-acked-on-a-disk-that-
 **Test.** `nor_if_the_container_has_bound_a_folder_above_it`. Its path has a space, which the tables escape, and a mount over a sibling ends nothing.
 
 **Cost.** One `readlink` at a launch in a container, and none for a write.
+
+**What its tester tried.** Its script passes. But a directory that the machine shows at two paths is watched only at the first, so writes are acked under a new disk (Z885) and unmounting the unused path ends the program (Z886), and a container's first launch of a second volume passes under a new disk (Z887).

@@ -13,3 +13,5 @@ The proof takes none of the room that the volume holds for deletions, since a de
 **Test.** `a_proof_that_could_not_be_left_is_tried_again_until_the_close`, and `a_proof_that_could_not_be_left_is_tried_again` for a program with its own files.
 
 **Cost.** One wake-up and one failed creation each second, while a proof is owed on a disk that takes no file.
+
+**What its tester tried.** Its script passes. Random launches on full and read-only disks were followed by two recoveries: all 48 volumes with one copy that lost their last ack were refused, and all 48 that lost no write booted with the right value.

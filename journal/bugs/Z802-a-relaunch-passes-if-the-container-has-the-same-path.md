@@ -12,3 +12,5 @@ Found by: the tester of the fix of [Z580](Z580-a-container-acked-on-a-disk-that-
 **Test.** `so_it_does_if_the_container_has_the_machines_own_path`
 
 **Cost.** A launch from another mount namespace reads the tables five times, even if it is only a service with a private `/tmp`. The first in each directory appends one or two notes, with no sync.
+
+**What its tester tried.** Its script passes. Seventeen layouts, on tmpfs, overlays and subvolumes and with odd names, had no launch refused through unrelated mounts, remounts, a restart of the platform and honest moves.

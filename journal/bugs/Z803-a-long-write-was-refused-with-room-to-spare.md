@@ -14,3 +14,5 @@ But the spill frees the log before those last two are needed. The rule knew that
 
 **Cost.** This is what is left of the cost of Z380's fix. A whole write is on the disk twice, beside the bytes that it replaces. With 50 MiB of other files those alone take 99 MiB, so the second save still ends the launch, where release 0.7 saved it in pieces that a crash could part.
 The guide on unmodified programs gives the room that such a write needs.
+
+**What its tester tried.** Its script passes with 35 MiB of other files, and still ends at 50, as recorded. Thirteen times a space was filled with writes of up to 16 MiB, and the next launch read every file rightly and removed it.

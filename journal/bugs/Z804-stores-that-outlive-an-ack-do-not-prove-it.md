@@ -17,3 +17,5 @@ On real processes, a kill 0.5 s after the ack is now noticed, and was not before
 **Test.** `an_ack_that_an_owner_told_of_is_saved_though_the_cell_never_answers`
 
 **Cost.** None for a write. A reading of the head appends at most two entries to the history, where it was one.
+
+**What its tester tried.** In those runs all 24 volumes with three copies that lost no write booted, so the saved acks raised no false alarm. A cell that dies just after the ack was not tried again.

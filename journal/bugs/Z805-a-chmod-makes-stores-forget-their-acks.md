@@ -13,3 +13,5 @@ The old file is now removed only if the new one cannot be written, so that a cra
 **Test.** `a_directory_that_counts_as_a_new_disk_keeps_its_acks`
 
 **Cost.** One more reading of the history, at the start of a store that counts as a new disk.
+
+**What its tester tried.** Its script passes. All 24 volumes with three copies that lost their last ack were refused, also after a chmod of running or stopped stores, and after killed stores were copied.

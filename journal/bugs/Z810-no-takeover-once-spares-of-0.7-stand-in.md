@@ -14,3 +14,5 @@ needs no message from them.
 `SpareStaysEmptyForEver`.
 
 **Cost.** One more search about every 5 s for each standby in that state. Beside an owner that every holder hears there is none.
+
+**What its tester tried.** Its script passes, with a takeover after 36.5 s. A standby that reaches no home still never asks its empty spares of 0.7 again (Z883).

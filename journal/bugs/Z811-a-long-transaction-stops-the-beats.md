@@ -19,3 +19,5 @@ silent, ended its links, and so stopped beating. So while that thread has not ca
 
 **What is left.** An owner inside a transaction writes no empty record, so a partition at that time can depose it. The manual says so.
 Nor does it [dial a restarted store](Z880-a-long-transaction-keeps-its-owner-from-dialling-a-restarted-store.md) while the link's thread waits.
+
+**What its tester tried.** Its three cases pass, and so does a transaction of 25 s in which two stores restart before the owner's reading of its head is due. After that reading the owner dials no restarted store, and a standby deposes it (Z880).

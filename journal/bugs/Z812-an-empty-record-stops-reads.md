@@ -18,3 +18,5 @@ them. A close or a destroy gives them a second, as it does for the proof of an a
 
 **What failed.** At first a close still waited, since the record prompts a question to the mesh each second, and each restarted its count.
 A pause before the first empty record would only move the moment at which the second zone must go.
+
+**What its tester tried.** Ten volumes of up to 30 MB, after up to ten launches, read and then closed in a second with two zones off, and about 9,500 reads beside six successors gave no stale answer. A reader of a volume with merges left over still cannot read (Z882).

@@ -26,3 +26,5 @@ writes once after that time, and once after its boot, to put out of date any cop
   files go. A store's known head must then be able to fall, and stores of 0.7 would still refuse.
 - **The owner claims again, and writes nothing.** That defeats a standby's claim and needs no store. But stores tie links and their reading of acks to
   one epoch, and each claim starts a new log. It looks the most promising, as a command of the cell.
+
+**What its tester tried.** Its script passes, and idle owners that missed a whole zone and a spare kept their place for 40 s, a full one too. Spares that outstay their homes' restarts let a standby depose an owner that cannot reach them (Z881), which is Z855 with two cut links.

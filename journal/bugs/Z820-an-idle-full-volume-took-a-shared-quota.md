@@ -14,3 +14,5 @@ Found by: the tester of the fix of Z651
 **Tests.** `an_idle_owner_that_is_short_of_room_asks_its_disk_nothing`, in `crates/program/sdk/tests/volume/idling.rs`, and `a_look_for_a_quota_takes_its_room_in_no_file_that_could_keep_it`, in `crates/cli/tests/cluster/room.rs`.
 
 **Cost.** That of Z651's new fix. No quota is found on a file system without `O_TMPFILE`, such as NFS. An owner that is being written to still probes, at most every 2 s.
+
+**What its tester tried.** Its script passes, and so does Z651's. Beside one or three full volumes whose clients kept trying, a neighbour had no failure in about 6,000 writes, and a text log lost at most 4 lines of 2,300.

@@ -10,3 +10,5 @@ Found by: a tester of the fix of Z545
 **Fix.** A host believes any tombstones that a cell has signed at its end. That costs nothing.
 
 **Test.** `stores_delete_a_retired_volume_whose_cell_has_been_given_up` now leaves the charter in place, and fails without the fix.
+
+**What its tester tried.** After a cell was retired and given up, with its charter left on the hosts, the stores deleted the retired volume and kept the moved one, which booted. By the code a tombstone counts only if the volume's cell is not listed and every listed cell lacks it.

@@ -11,3 +11,5 @@ Found by: a tester of the fix of Z447, which brought it
 So while a name server hangs, an attestation of a host that refuses takes 2 s to fail.
 
 **Test.** `a_proxys_first_connection_follows_a_name_that_has_moved` fails without the fix. Only the tester's script covers the dead host, where the wait fell to 0.02 s.
+
+**What its tester tried.** A proxy's first client was served within 0.1 s after the name moved, whether the old gate refused, dropped packets or was paused. `attest` was only read.

@@ -17,3 +17,5 @@ We did not compare the label at each write, since a backup has the same one.
 directory and call its segment foreign. It now expects the look to fail, and the next opening to say that. No test runs on a file system without times of birth.
 
 **Cost.** Three more system calls for each operation on a volume past the 512th. We did not time them. A file system without times of birth needs a descriptor for each volume again.
+
+**What its tester tried.** With 600 volumes a store kept under 530 descriptors, and noticed at the first write a directory that was moved or copied into place. Old files that are copied into the same directory go unnoticed for ten seconds or more, as in 0.7 and as P199 allows.

@@ -15,3 +15,5 @@ So a rollout that waited for `/readyz` went on at once.
 
 **Cost.** A new volume keeps a store unready until a census has reached it, which can take two laps at 5,000 volumes a second. So a store with thousands of volumes
 that gets new ones every few seconds is seldom ready. The census is still a sample, so a volume that changes shows only in the next.
+
+**What its tester tried.** A store with 3,000 labels and no log was never ready in three restarts. Empty stores were ready, and sound ones were ready within half a second of a restart.

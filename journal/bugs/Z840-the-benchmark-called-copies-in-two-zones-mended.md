@@ -18,3 +18,7 @@ since another zone's spare could count before its own zone's.
 **Tests.** `spares_in_the_other_zones_do_not_mend_a_lost_zone` and `nor_do_they_with_real_stores`.
 
 **Cost.** A lost zone's `mend_s` now includes all the time that it was away.
+
+**What its tester tried.** Found by reading the benchmark's audit, and shown in 3 of 3 runs: with a zone away for 15 s it reports every volume mended in under 4 s. Release 0.7, and a run with no spares, report 15.4 s.
+
+**What its tester tried.** With a zone away for 15 s, the benchmark said 15.3 s. Only modelled disks were tried.

@@ -12,3 +12,5 @@ Found by: the tester of the fix of [Z574](Z574-a-stopped-mark-vouched-for-a-back
 **Test.** `a_backup_that_is_copied_over_a_running_store_makes_it_a_new_disk`
 
 **Cost.** A `chmod`, `chown` or hard link of a running store's seal now counts too, since its times look just as after `cp -a`. Each volume must then be launched once before the count passes.
+
+**What its tester tried.** A backup that was copied over a running store, and a chmod under load, each made the count ask for a launch and cost no write. Taking a backup changed nothing.

@@ -13,3 +13,5 @@ Removing it just after the first ack would hold up the second write, and a remov
 **Test.** `a_later_launchs_proof_outlasts_a_crash_in_the_first_write`
 
 **Cost.** One small file stays longer.
+
+**What its tester tried.** Launches were killed at random within a millisecond of their first write, and no proof was lost and no false alarm raised. Those kills were not aimed, so they may have missed the window.

@@ -8,9 +8,11 @@ Every tester was a model that had written none of what it tested, and showed eac
 | Second | 7 | The first fixes | 45: Z560 to Z565, Z570 to Z577, Z580 to Z587, Z590 to Z595, Z600 to Z605, Z610 to Z614, Z620 to Z625 | about 23 |
 | Third | 3 | The fixes of those | 6: Z630 to Z632, Z640, Z650, Z651 | 4 |
 | Fourth | 1 | The fixes of Z631 and Z650 | 2: Z660, Z661 | 2 |
+| Fifth | 6 | Takeovers, spares, mending, links, names, and the next fixes of losses and of the mount | 18: Z800 to Z805, Z810 to Z813, Z820 to Z823, Z830, Z831, Z840, Z870 | 10 |
+| Sixth | 2 | The fixes of those | 7: Z880 to Z883, Z885 to Z887 | 4 |
 
-The rest of the later finds were old bugs by another route. The last two sets had 5 to 15 minutes each, on a crowded machine, so their lower counts prove little.
-Two fixes were undone, since they brought worse than they mended: those of Z380 and Z427.
+The rest of the later finds were old bugs by another route. The third and fourth sets had 5 to 15 minutes each, on a crowded machine, so their lower counts prove little.
+Two fixes were undone, since they brought worse than they mended: the first ones of Z380 and Z427.
 
 ## The second reading of changed tests
 
@@ -22,7 +24,7 @@ Each tester of a fix also read the existing tests that it had changed. All were 
 | The runbook for a lost disk, and a retired volume's files | The first wrote nothing during the mending, and the second allowed any plain file. | Both are strict again. |
 | The limiter on a full volume | It left out a second lockout. | That is back. |
 | `an_idle_owner_heals_with_no_call` | It asserts that the owner is not healing, where it asserted that the owner wants no tick. | It is unchanged. |
-| The expected failures of Z380 and Z427 | They also pass where a mount is not possible. | They are unchanged. |
+| The expected failures of Z380 and Z427 | They also passed where a mount is not possible. | Both bugs are fixed, and their tests say aloud when they skip. |
 | The recorded check's driver | It launches a volume again whenever the count says so, which hides Z630. | It is unchanged. |
 | `await_copies` | It took any number of copies in three zones, so it noticed no needless spare. | More than three pass only if all three homes hold. The count lists no store outside the group, so that needs no check. `six_quiet_hosts_keep_exactly_three_copies` is new. A home can really be late, so it takes a new volume if one gets a spare, and catches only spares that are always called. The simulator has the exact cases. |
 | `a_spare_stands_in_for_a_busy_volume_and_carries_its_writes` | The second home's spare could carry the writes. | That spare stops with its home, and the first home's spare must hold. |
