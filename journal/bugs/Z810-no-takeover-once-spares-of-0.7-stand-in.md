@@ -16,3 +16,5 @@ needs no message from them.
 **Cost.** One more search about every 5 s for each standby in that state. Beside an owner that every holder hears there is none.
 
 **What its tester tried.** Its script passes, with a takeover after 36.5 s. A standby that reaches no home still never asks its empty spares of 0.7 again (Z883).
+
+**What it missed.** A standby that [reaches no home](Z883-no-takeover-from-spares-of-0.7-without-a-home.md) has no such other store.

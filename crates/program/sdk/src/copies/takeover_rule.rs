@@ -34,7 +34,7 @@ const ROLL_CALL_TICKS: u32 = 4;
 const START_TICKS: u32 = 3;
 /// Receipts of this age are asked for again, since the stores keep that head's files for only ten seconds.
 const STALE_TICKS: u32 = 24;
-/// While a holder misses the owner, spares that kept no copy are asked again this often.
+/// While a holder misses the owner or none hears it, spares that kept no copy are asked again this often.
 const EMPTY_TICKS: u32 = 20;
 
 #[derive(Default)]
@@ -211,8 +211,9 @@ impl TakeoverRule {
             self.add_watched(links.all(), links);
         }
         let is_missed = !self.those(|word| word.is_vacant).without(self.empty).is_empty();
+        let is_heard = !both(self.those(|word| !word.is_vacant), links.linked_holders()).is_empty();
         if self.undecided_ticks >= EMPTY_TICKS
-            && is_missed
+            && (is_missed || !is_heard)
             && !Bug::SpareStaysEmptyForEver.is_planted()
         {
             self.empty = StoreSet::default();

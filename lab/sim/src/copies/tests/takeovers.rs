@@ -281,6 +281,24 @@ fn a_standby_takes_over_once_old_spares_stand_in_which_had_no_copy_when_it_first
 }
 
 #[test]
+fn so_does_one_that_reaches_no_home() {
+    holds_on_six(&[Bug::SpareStaysEmptyForEver], "a takeover", |world| {
+        world.old.stores = [true; 6];
+        let [host, stopped, last] = world.homes();
+        let owner = world.write_alone(host)?;
+        world.launch(stopped, Purpose::Standby);
+        world.run_for(ms(4000))?;
+        world.stop_store(stopped, FOR_GOOD);
+        world.cut(stopped, last, FOR_GOOD);
+        world.cut_power(host, FOR_GOOD);
+        for spare in [host, stopped].map(|it| (it + 3) % 6) {
+            world.run_until("a stand-in", PATIENCE, |it| it.holds(spare, it.mesh.record.digest))?;
+        }
+        world.run_until("a takeover", ms(12_000), |it| it.owner().is_some_and(|it| it != owner))
+    });
+}
+
+#[test]
 fn an_owner_that_reaches_only_its_own_store_does_not_keep_that_from_a_standby() {
     holds_only_without(Bug::BeatsWithoutTwoZones, "a takeover", |world| {
         let (owner, host) = world.serve_idly()?;
