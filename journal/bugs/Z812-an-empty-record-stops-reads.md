@@ -20,3 +20,5 @@ them. A close or a destroy gives them a second, as it does for the proof of an a
 A pause before the first empty record would only move the moment at which the second zone must go.
 
 **What its tester tried.** Ten volumes of up to 30 MB, after up to ten launches, read and then closed in a second with two zones off, and about 9,500 reads beside six successors gave no stale answer. A reader of a volume with merges left over still cannot read (Z882).
+
+**What is left.** An empty record can [start a merge](Z882-an-empty-record-starts-merges-and-stops-reads.md), whose own record stops reads.

@@ -27,3 +27,43 @@ fn known_issue_a_recovery_that_loses_only_empty_records_stops_no_volume() {
         world.recover_behind_an_outage_of([second, (third + 3) % 6])
     });
 }
+
+#[test]
+#[should_panic = "a read"]
+fn known_issue_an_idle_owner_with_merges_left_over_reads_while_two_zones_are_away() {
+    holds_on_six(&[], "", |world| {
+        (world.plan.options.spills, world.plan.widest_value) = (SpillLimits::scaled_to(2000), 700);
+        // So a segment has several pieces.
+        world.plan.options.spills.sizes.least_segment = 2000;
+        let [host, second, third] = world.homes();
+        let loader = world.write_alone(host)?;
+        while !world.programs[loader].is_merging {
+            if world.now > PATIENCE {
+                return Err("no merge was seen between two pieces".into());
+            }
+            if world.programs[loader].calls.is_empty() {
+                world.write_a_key(loader);
+            }
+            world.run_for(world.plan.hop / 2)?;
+        }
+        world.kill(loader);
+        let reader = world.boot(host)?;
+        world.run_for(ms(3000))?;
+        // Its empty records begin, and the last zone goes during the record that ends a merge, if there is one.
+        world.stop_store((third + 3) % 6, FOR_GOOD);
+        world.lose_the_zone_of(second);
+        let (end, mut has_merged) = (world.now + ms(6000), false);
+        while world.now < end {
+            let program = &world.programs[reader];
+            if has_merged && !program.is_merging && program.is_logging {
+                break;
+            }
+            has_merged |= program.is_merging;
+            world.run_for(world.plan.hop / 2)?;
+        }
+        world.lose_the_zone_of(third);
+        world.run_for(ms(2000))?;
+        world.read_a_key(reader);
+        world.run_until("a read", ms(50), |it| it.programs[reader].calls.is_empty())
+    });
+}
