@@ -207,3 +207,15 @@ The host withheld 25, 26 and 1 s from 0.7's three sets, and at most 1.6 s from t
 The waits are no worse, but for one run of `keyhold.toml` that followed a whole bad day, and was not traced. Programs and modelled stores use 8% more CPU in the even pair, and a fifth more with a zone lost. A calm volume sends 12 beats a second, which is half of 0.7's.
 
 The whole of `bad-disks.toml` ran only on the new build. Its p99.999 was 26, **90** and 27 ms, so one quiet run **missed** the bound. Its two worst seconds came at 82 s, while only the usual 1% of disks were slow and with no stall of the machine noted. That was not traced.
+
+### A zone's whole loss and return
+
+These are three runs of 9f75f95b, the first since [the audit counts zones](bugs/Z840-the-benchmark-called-copies-in-two-zones-mended.md). They are `zone-loss.toml` at a quarter, cut to 65 s, so the zone returns empty and is mended. Disks were modelled, and release 0.7 was not run beside them.
+
+| Seed | Unharmed p99.9, ms | p99.999 | Longest | Every zone has its copies, s | `fleet_late_p99_ms` | The host withheld, s |
+|---|---|---|---|---|---|---|
+| 5911 | 34 | 70 | 76 | 57 | 3.1 | 58 |
+| 6809 | 26 | 65 | 75 | 57 | 1.4 | 13 |
+| 18914 | 32 | 77 | 91 | 56 | 1.3 | 6 |
+
+Runs that were cut to 14 s had a p99.999 of 20 to 28 ms, so the short runs flatter. We did not trace these waits. Release 0.7's whole runs had 48 to 157 ms.
