@@ -61,9 +61,23 @@ struct MachinesPath {
     #[serde(serialize_with = "put_path", deserialize_with = "take_path")]
     path: PathBuf,
     /// The mounts along that path that lead elsewhere, and lay beneath it from the start.
-    beneath: BTreeSet<u64>,
+    beneath: BTreeSet<MountKey>,
     /// The mounts that there were then on folders inside it.
-    inside: BTreeSet<u64>,
+    inside: BTreeSet<MountKey>,
+}
+
+/// A mount's device, root and point, and how many like it came before. Ids are used again, and differ between namespaces.
+type MountKey = (Vec<u8>, OsString, OsString, usize);
+
+fn keys_of<'a>(lines: impl IntoIterator<Item = &'a MountLine>) -> BTreeSet<MountKey> {
+    let mut keys = BTreeSet::new();
+    for line in lines {
+        let key = |before| {
+            (line.device.clone(), line.root.clone().into(), line.point.clone().into(), before)
+        };
+        (0..).find(|&before| keys.insert(key(before)));
+    }
+    keys
 }
 
 /// A path need not be text.
@@ -200,12 +214,11 @@ impl MachinesPaths {
         let note = |path: PathBuf| {
             let beneath =
                 [&lines, &again].into_iter().flat_map(|it| mounts_along(&path, bound, it).1);
-            let inside = lines.iter().chain(&again).filter(|it| it.point.starts_with(&path));
-            MachinesPath {
-                beneath: beneath.collect(),
-                inside: inside.map(|it| it.id).collect(),
-                path,
-            }
+            let within = |lines: &Vec<MountLine>| {
+                keys_of(lines.iter().filter(|it| it.point.starts_with(&path)))
+            };
+            let inside = &within(&lines) | &within(&again);
+            MachinesPath { beneath: beneath.collect(), inside, path }
         };
         Ok(Self { paths: paths.into_iter().map(note).collect(), is_in_question: false })
     }
@@ -229,12 +242,12 @@ impl MachinesPaths {
     }
 }
 
-/// Whether one of them leads to `bound`, and the ids of those that do not.
-fn mounts_along(path: &Path, bound: &MountLine, lines: &[MountLine]) -> (bool, BTreeSet<u64>) {
+/// Whether one of them leads to `bound`, and those that do not.
+fn mounts_along(path: &Path, bound: &MountLine, lines: &[MountLine]) -> (bool, BTreeSet<MountKey>) {
     let along = lines.iter().filter(|line| path.starts_with(&line.point));
-    let (leading, others): (Vec<_>, _) =
+    let (leading, others): (Vec<_>, Vec<_>) =
         along.partition(|line| line.path_to(bound).as_deref() == Some(path));
-    (!leading.is_empty(), others.iter().map(|line| line.id).collect())
+    (!leading.is_empty(), keys_of(others))
 }
 
 #[cfg(test)]
@@ -277,8 +290,28 @@ mod tests {
             top.of_a_directory_in_it(folder.as_ref()).has_moved(&tables, true).unwrap()
         };
         assert!(has_moved(&[ROOT, POOL], "second"));
+        assert!(has_moved(&[ROOT, POOL, "4 2 8:4 / /pool/v/old\n"], "second"));
         assert!(!has_moved(&[ROOT, POOL], "first"));
         assert!(!has_moved(&[ROOT, POOL, disk], "second"));
+    }
+
+    #[test]
+    fn other_ids_for_the_same_mounts_replace_nothing() {
+        let renumbered = ["11 10 8:1 / /\n", "12 11 8:2 / /pool\n", "13 11 8:2 /v /srv/v\n"];
+        assert!(!is_replaced_beside(&renumbered));
+        assert!(is_replaced_beside(&[ROOT, POOL, BIND, "4 3 8:1 / /\n"]));
+    }
+
+    /// A file, like the kernel's table after a rename, changes with no event.
+    #[test]
+    #[should_panic(expected = "the rename went unseen")]
+    fn known_issue_renaming_a_folder_above_a_mount_point_moves_the_directory() {
+        let host = "9 8 8:2 / /data\n";
+        let bound = MountLine::with_id(&table(&[host]), 9).unwrap().unwrap();
+        let before = table(&[ROOT, "2 1 8:2 / /srv/app/data\n"]);
+        let origin = MountOrigin::at(bound, PathBuf::new(), &before).unwrap().into();
+        let tables = [table(&[host]), table(&[ROOT, "2 1 8:2 / /srv/old/data\n"])];
+        assert!(MountSource { tables, origin }.has_moved().unwrap(), "the rename went unseen");
     }
 
     #[test]

@@ -1,0 +1,12 @@
+# A second path hides a move of the bound one
+
+Status: fixed for a new disk, and a stated limit for a move
+Found by: a tester of the fixes of Z885 to Z887. Release 0.7 has it too.
+
+**How it showed.** The machine had a container's directory at two paths. It moved the bound mount away and put a copy there, or swapped the disk beneath it. The program went on acking.
+
+**Cause.** A directory is in place while any of its paths leads to it, and the new disk had an old id.
+
+**Fix.** The swap went with [Z890](Z890-a-mount-id-that-was-used-again-hid-a-new-disk.md). Nothing tells which path a container was given. Watching one path was tried, and it [ended honest programs](Z886-unmounting-an-unused-path-ended-a-program.md).
+
+**Test.** Only the tester's script shows it.
