@@ -49,6 +49,10 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z855](Z855-unknown-stand-ins-depose-an-idle-owner.md) | Two stand-ins that an idle owner has not heard of let a standby depose it. |
 | [Z880](Z880-a-long-transaction-keeps-its-owner-from-dialling-a-restarted-store.md) | A long transaction keeps its owner from dialling a restarted store. |
 | [Z881](Z881-spares-that-outstay-their-homes-restart-depose-an-idle-owner.md) | Spares that outstay their homes' restarts let a standby depose an idle owner. |
+| [Z882](Z882-an-empty-record-starts-merges-and-stops-reads.md) | An empty record starts a reader's merges, which stop its reads. |
+| [Z893](Z893-a-mount-at-an-unused-path-ends-a-program.md) | A mount at a path that a container never used ends its program. |
+| [Z894](Z894-renaming-a-mount-points-parent-goes-unseen.md) | Renaming a folder above a mount point goes unseen. |
+| [Z895](Z895-renaming-the-source-of-a-mount-ends-a-program.md) | Renaming the source of a mount above a volume's disk ends a container's program. |
 
 ## The work on 0.8
 
@@ -213,9 +217,13 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z850](Z850-a-running-store-sealed-a-restored-backup.md) | A running store sealed a backup that had been copied over it. | fixed |
 | [Z851](Z851-a-first-write-removed-the-inherited-proof.md) | A first write removed the inherited proof before it had made its own. | fixed |
 | [Z870](Z870-a-spare-vouched-for-a-segment-that-it-was-deleting.md) | A spare vouched for a segment that it was deleting. | fixed |
+| [Z883](Z883-no-takeover-from-spares-of-0.7-without-a-home.md) | No takeover from spares of release 0.7 if the standby reaches no home. | fixed |
 | [Z885](Z885-only-one-of-a-directorys-paths-was-watched.md) | A container acked under a new disk, if the machine had its directory at two paths. | fixed |
 | [Z886](Z886-unmounting-an-unused-path-ended-a-program.md) | Unmounting a path that a container never used ended its program. | fixed |
 | [Z887](Z887-a-second-volume-launched-under-a-new-disk.md) | A container's first launch of a second volume passed under a new disk. | fixed |
+| [Z890](Z890-a-mount-id-that-was-used-again-hid-a-new-disk.md) | A mount id that was used again hid a new disk. | fixed |
+| [Z891](Z891-a-restarted-platform-refused-honest-containers.md) | A restarted platform with its own mounts refused honest containers. | fixed |
+| [Z892](Z892-a-second-path-hides-a-move-of-the-bound-one.md) | A second path hides a move of the bound one. | fixed for a new disk, and a stated limit for a move |
 
 ## The work on 0.7
 

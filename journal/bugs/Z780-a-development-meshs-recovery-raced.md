@@ -10,3 +10,5 @@ Found by: the full CI, on a crowded machine
 **Fix.** `dev` does not ask. It takes the floors from the logs and its own directory, as it did whenever no cell won. An operator's `recover` still asks.
 
 **Test.** `a_mesh_that_lost_power_under_release_0_4_is_recovered_with_everything_in_it` showed it twice. No test forces that order.
+
+**What its tester tried.** Read, and not run. The flag only skips the question to other cells, so `dev` always does what it did when no cell won the race. Pending floors and the directory's floors are still checked.

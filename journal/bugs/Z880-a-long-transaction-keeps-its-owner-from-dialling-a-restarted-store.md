@@ -21,3 +21,5 @@ since 0.7. In the second it is the tick or the alarm that follows a write. By th
   only while the other is held up. It looks the most promising.
 
 **Test.** `known_issue_an_owner_dials_a_restarted_store_during_a_transaction`, in the SDK, shows the first case. `an_idle_owner_dials_a_restarted_store` is its control.
+
+**What its tester tried.** No fix landed, so nothing was tried.

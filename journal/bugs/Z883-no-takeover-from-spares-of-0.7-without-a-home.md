@@ -14,3 +14,5 @@ the same trial as before.
 **Test.** `so_does_one_that_reaches_no_home`, in the simulator. It catches the planted bug `SpareStaysEmptyForEver`.
 
 **Cost.** One more search about every 5 s for a standby that reaches no holder, and whose spares miss the owner.
+
+**What its tester tried.** A standby was cut off from all three homes for 40 s and again for 7 s, beside a well owner that was idle, busy, cut off from the spares too, or on stores of 0.7. No takeover followed in five runs, no write failed, and the standby's host sent fewer packets than before the cut.

@@ -10,6 +10,7 @@ Every tester was a model that had written none of what it tested, and showed eac
 | Fourth | 1 | The fixes of Z631 and Z650 | 2: Z660, Z661 | 2 |
 | Fifth | 6 | Takeovers, spares, mending, links, names, and the next fixes of losses and of the mount | 18: Z800 to Z805, Z810 to Z813, Z820 to Z823, Z830, Z831, Z840, Z870 | 10 |
 | Sixth | 2 | The fixes of those | 7: Z880 to Z883, Z885 to Z887 | 4 |
+| Seventh | 2 | The fixes of Z883 and of containers' mounts | 6: Z890 to Z895 | 3 |
 
 The rest of the later finds were old bugs by another route. The third and fourth sets had 5 to 15 minutes each, on a crowded machine, so their lower counts prove little.
 Two fixes were undone, since they brought worse than they mended: the first ones of Z380 and Z427.
@@ -33,6 +34,9 @@ Each tester of a fix also read the existing tests that it had changed. All were 
 | `an_owner_that_reaches_most_stores_but_holders_in_one_zone_is_replaced` | Its owner became idle, its busy twin takes either outcome, and its planted bug moved to another test. | `that_busy_owner_is_replaced_if_its_spares_have_no_room` needs a refusal for room and one takeover within 5 s. In 100 seeds, that takeover also came where the spares had room. No seed of it catches `BeatsWithoutTwoZones`, which stays with `an_owner_that_reaches_only_its_own_store_does_not_keep_that_from_a_standby`. |
 | `a_running_program_follows_a_store_to_its_new_address` | One of two calls of 4 s had to succeed, and then any call within two minutes. | The first call must succeed, with a timeout of 60 s. The old bound cannot return, since a dial of the silent address takes 10 s. |
 | The recorded check's episode `spare` | Nothing, but with a zone off it waited for copies in three zones, which could never pass. | It then waits until three stores hold each volume, and none has lost receipts. |
+
+A second reader found those restored tests stricter than before, but for two checks that stay looser than in 0.7, since a spare may now be called early.
+`await_copies` accepts more than three copies if all homes hold, and the test of a busy volume's spare no longer asserts exactly three.
 
 ## Two tests that were wrong
 

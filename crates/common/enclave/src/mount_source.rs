@@ -315,6 +315,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "an old mount looks new")]
+    fn known_issue_renaming_the_source_of_a_mount_above_the_directory_replaces_nothing() {
+        let bound = MountLine::with_id(&table(&["9 8 8:2 / /data\n"]), 9).unwrap().unwrap();
+        let with = |above| table(&[ROOT, above, "3 2 8:2 / /srv/v\n"]);
+        let mut paths = MachinesPaths::of(&bound, &with("2 1 8:1 /a /srv\n")).unwrap();
+        paths.is_in_question = true;
+        let is_replaced = paths.is_replaced(&bound, &with("2 1 8:1 /b /srv\n")).unwrap();
+        assert!(!is_replaced, "an old mount looks new");
+    }
+
+    #[test]
     fn it_stays_in_place_while_one_of_them_is_mounted() {
         assert!(!is_replaced_beside(&[ROOT, BIND, "4 1 8:3 / /mnt\n"]));
         assert!(!is_replaced_beside(&[ROOT, POOL]));

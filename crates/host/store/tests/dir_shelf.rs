@@ -68,6 +68,9 @@ fn set_mode(path: &Path, mode: u32) {
     fs::set_permissions(path, fs::Permissions::from_mode(mode)).unwrap();
 }
 
+/// Two tests that each hold 512 would pass the usual limit of one process.
+static MANY_DESCRIPTORS: std::sync::Mutex<()> = std::sync::Mutex::new(());
+
 #[test]
 fn a_segment_that_was_copied_or_written_is_foreign_but_one_with_a_new_mode_is_only_touched() {
     let put_back = |path: &Path| {
@@ -264,6 +267,7 @@ fn shelf_of_many_volumes() -> (tempfile::TempDir, OpenShelf) {
 
 #[test]
 fn the_last_of_many_volumes_takes_no_write_in_a_directory_that_was_put_back() {
+    let _turn = MANY_DESCRIPTORS.lock();
     let (root, shelf) = shelf_of_many_volumes();
     let (dir, backup) = (root.path().join(VOLUME.to_string()), root.path().join("backup"));
     shelf.touched(VolumeOp::Open("label".into()));
@@ -285,6 +289,7 @@ fn the_last_of_many_volumes_takes_no_write_in_a_directory_that_was_put_back() {
 
 #[test]
 fn many_volumes_take_few_descriptors_and_the_last_still_notices_a_restore() {
+    let _turn = MANY_DESCRIPTORS.lock();
     let (root, shelf) = shelf_of_many_volumes();
     let open =
         fs::read_dir("/proc/self/fd").unwrap().filter_map(|it| fs::read_link(it.ok()?.path()).ok());
