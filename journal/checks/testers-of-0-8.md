@@ -44,3 +44,8 @@ A second reader found those restored tests stricter than before, but for two che
   and its fence landed at 324.7. No boot can prevent that, and the judge already excused it for segments. It now does for logs and checkpoints too, only if the disk was sound at every operation before the fence,
   and the boot then read a damaged file and ended with `corrupt`. A second reader asked for those last two conditions. It also asked why that boot's last look only listed the files before it refused, which nobody has followed up.
 - `one_liar_cannot_lock_an_account_for_ever` took a stamp's counter to be the next one, but a pause now skips one. It waits for the counter that it has seen, which the second reader found as strict.
+
+## A test that raced
+
+`a_volume_whose_writes_a_recovery_lost_is_found_and_retired` copied three running nodes' logs in turn, and an entry once came between two copies. `recover plan` then rightly called the first two old.
+The test now copies until no log has changed meanwhile. Its assertions are the same.

@@ -633,7 +633,10 @@ fn a_volume_whose_writes_a_recovery_lost_is_found_and_retired() {
     let (mut operator, _) = Rehearsal::set_up();
     operator.shell(
         r#"cp -r host-1/account-1 old-volume
-        for n in 1 2 3; do cp -r node-$n/data old-$n; done
+        # The copies must be of one moment, or the later ones show that the others are old.
+        copy() { rm -rf old-[123]; for n in 1 2 3; do cp -r node-$n/data old-$n || return; done; }
+        same() { for n in 1 2 3; do diff -r node-$n/data old-$n > /dev/null || return; done; }
+        for try in {1..100}; do if copy && same; then break; fi; done; ((try < 100))
         echo '{"op": "put", "key": "balance", "value": "0"}' | kv host-1 account-1
         for n in 1 2 3; do
           stop node-$n node; stop node-$n keeper; rm node-$n/data/*; mv old-$n/* node-$n/data
