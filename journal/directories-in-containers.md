@@ -2,18 +2,25 @@
 
 A container keeps the directory that it was given, whatever the machine later puts at that path. Writes that are acked there are lost to the next container.
 Four bugs came from watching something else in the directory's place: its path in the container (Z417), the root of its mount (Z580), the machine's path of that root (Z800), and only those mounts whose path the platform could not follow (Z802).
+Nine more (Z885 to Z887, Z890 to Z895) came from comparing sets of mounts. Any mount along the path that had not been there at first counted as a new disk, so everything hung on how a mount was recognised: by its id, and then by its root.
 
-**The rule.** A directory is in place for as long as the path that the machine had for it, at the first launch, still leads to it.
+**The rule.** A directory is in place while one of the paths that the machine had for its mount leads to it, and none leads to a rival.
 
-Where the container has the same path and it can be followed, one `statx` decides. Otherwise the tables of mounts do. The enclave applies the rule before each ack. The platform applies it at each launch, to the directory
-and to the top of its mount, so that a first launch of another volume in a replaced folder is refused too.
+A path is now followed through the table as the kernel follows it, from parent to child, and only the mount in which it ends matters. With one path, which is the usual case, nothing is compared with the past.
+A path that no longer leads there has a rival if another directory is there with anything in it. A process that may not look takes any new mount for a rival.
+
+Where the container has the same path and it can be followed, one `statx` decides. The enclave applies the rule before each ack. The platform applies it at each launch, from one note for each mount,
+so that a first launch of another volume in a replaced folder is refused too.
 
 | Option | Why not |
 |---|---|
-| One note for each mount, with every mount of the machine below it | A service that has all of `/` would note the whole table at each start. |
-| Notes only for directories | A second volume in a folder that was replaced would pass, where it had been refused. |
-| Always follow the machine's path with `statx` | An enclave may lack the right to. |
+| Notes for each directory as well | They added paths that the container cannot have been given, since it got the mount's top. |
+| Always follow the machine's path with `statx` | An enclave may lack the right to, as under `/var/lib/docker`. |
+| Hand the enclave an `O_PATH` descriptor of the machine's path | It keeps that mount busy, shows no mount over it, and leads past a read-only bind. |
+| Read the machine's table only after an event, or every 100 ms | A rename raises no event (Z894), and writes between two readings would be lost. |
+| Read the whole table before each ack | A machine with many containers has thousands of lines. Until the next event, the lines down to the volume's disk are enough. |
+| Take every path that cannot be seen for a rival | One pod's end would stop another that shares its directory. |
 | Judge by the tables even if the path can be followed | It could only add false refusals, as when a mount is made again. |
 
-The machine may show one directory at several paths, as with a Btrfs subvolume and its top level. The path that the host uses too is taken, or else the first in the table.
+Tables are read once. `STATX_MNT_ID` needs Linux 5.8, and from that release a table that changes while it is read skips no line that stays.
 Notes carry the id of the machine's boot, so none outlasts a reboot. [What no table shows](../docs/understand/limits.md#a-container-launches-in-a-directory-that-was-replaced) is a replacement before the first launch.

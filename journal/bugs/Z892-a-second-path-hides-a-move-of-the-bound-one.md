@@ -1,6 +1,6 @@
 # A second path hides a move of the bound one
 
-Status: fixed for a new disk, and a stated limit for a move
+Status: fixed, and a stated limit for a program that may not look at the path
 Found by: a tester of the fixes of Z885 to Z887. Release 0.7 has it too.
 
 **How it showed.** The machine had a container's directory at two paths. It moved the bound mount away and put a copy there, or swapped the disk beneath it. The program went on acking.
@@ -9,4 +9,6 @@ Found by: a tester of the fixes of Z885 to Z887. Release 0.7 has it too.
 
 **Fix.** The swap went with [Z890](Z890-a-mount-id-that-was-used-again-hid-a-new-disk.md). Nothing tells which path a container was given. Watching one path was tried, and it [ended honest programs](Z886-unmounting-an-unused-path-ended-a-program.md).
 
-**Test.** Only the tester's script shows it.
+By [one rule](../directories-in-containers.md), a copy at a path that has lost its mount now counts, if the program may look there. The tester's script passes.
+
+**Test.** `what_can_be_seen_at_a_lost_path_decides_whether_it_is_a_rival`

@@ -339,7 +339,7 @@ impl AsFd for Dir {
 }
 
 /// A file's identity and length. Asking for its times too would make its next write record them.
-fn look_up(start: impl AsFd, path: &Path) -> Result<(FileId, u64), Errno> {
+pub(crate) fn look_up(start: impl AsFd, path: &Path) -> Result<(FileId, u64), Errno> {
     let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::EMPTY_PATH;
     let found = rustix::fs::statx(start, path, flags, StatxFlags::INO | StatxFlags::SIZE)?;
     let device = (found.stx_dev_major, found.stx_dev_minor);

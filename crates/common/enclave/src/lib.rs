@@ -13,11 +13,12 @@ pub mod channel;
 mod dir;
 pub mod enclosure;
 mod mount_source;
+mod mount_table;
 mod process;
 pub mod stand_in;
 
 pub use dir::{Dir, DirLock, DirSync, FileId, RemovedFile};
-pub use mount_source::MountOrigin;
+pub use mount_source::{BoundDirectory, MountOrigin};
 pub use process::is_launched_process;
 pub use stand_in::StandIn;
 

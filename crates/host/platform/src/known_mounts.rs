@@ -9,9 +9,8 @@ use std::fs::{self, File, Permissions};
 use std::io::{self, Read, Write};
 use std::os::fd::BorrowedFd;
 use std::os::unix::fs::PermissionsExt;
-use std::path::PathBuf;
 use std::sync::{Mutex, MutexGuard, PoisonError};
-use tallyguard_enclave::{Dir, MountOrigin};
+use tallyguard_enclave::{BoundDirectory, Dir, MountOrigin};
 use tallyguard_protocol::ids::PublicKey;
 use tallyguard_protocol::wire::Format;
 
@@ -22,15 +21,13 @@ const MOST_BYTES: u64 = 64 << 20;
 
 /// The id of the machine's boot, that of the mount, and its origin.
 type MountNote = (String, u64, MountOrigin);
-/// The id of a mount, and a directory's path in it.
-type BoundDirectory = (u64, PathBuf);
 
 #[derive(Default)]
 pub(crate) struct KnownMounts(Mutex<Mounts>);
 
 #[derive(Default)]
 struct Mounts {
-    origins: BTreeMap<BoundDirectory, MountOrigin>,
+    origins: BTreeMap<u64, MountOrigin>,
     notes: Option<NotesFile>,
 }
 
@@ -56,37 +53,25 @@ impl KnownMounts {
             FORMAT.decode::<MountNote>(rest.split_off(..length as usize)?).ok()
         });
         let notes = notes.filter(|it| it.0 == boot);
-        let origins = notes.map(|(_, id, it)| ((id, it.within().into()), it)).collect();
+        let origins = notes.map(|(_, id, it)| (id, it)).collect();
         let notes = Some(NotesFile { dir, name, boot, open: None });
         Ok(Self(Mutex::new(Mounts { origins, notes })))
     }
 
-    /// Whether `dir`, or the top of its mount, has moved since the first launch there. `tables` are the host's and the
-    /// machine's.
+    /// Whether `dir` has moved since the first launch from its mount. `tables` are the host's and the machine's.
     pub fn has_moved(&self, dir: BorrowedFd, tables: &[File; 2]) -> io::Result<bool> {
-        let Some((id, own)) = MountOrigin::id_of(dir)?.zip(MountOrigin::of(dir, tables)?) else {
+        let Some((id, bound)) = MountOrigin::id_of(dir)?.zip(BoundDirectory::of(dir, tables)?)
+        else {
             return Ok(false);
         };
-        // Such a directory is plainly in place. It is noted all the same, since the machine may yet replace it.
-        let is_reachable = Dir::is_reachable(dir)?;
-        for now in [own.of_its_mount(tables)?, own] {
-            let key = (id, now.within().to_owned());
-            let first = self.lock().origins.get(&key).cloned();
-            if let Some(mut origin) = first {
-                if !is_reachable && origin.has_moved(tables, true)? {
-                    return Ok(true);
-                }
-                continue;
-            }
-            let top = self.lock().origins.get(&(id, PathBuf::new())).cloned();
-            if let Some(top) = top.filter(|_| !is_reachable)
-                && top.of_a_directory_in_it(now.within()).has_moved(tables, true)?
-            {
-                return Ok(true);
-            }
-            if let Err(error) = self.lock().add(key, now) {
-                tracing::warn!(%error, "cannot note a container's mount for the next platform");
-            }
+        let first = self.lock().origins.get(&id).cloned();
+        if let Some(origin) = first {
+            // One whose own path can be followed is plainly in place.
+            return Ok(!Dir::is_reachable(dir)? && bound.has_left(&origin, tables)?);
+        }
+        let origin = bound.origin(tables)?;
+        if let Err(error) = self.lock().add(id, origin) {
+            tracing::warn!(%error, "cannot note a container's mount for the next platform");
         }
         Ok(false)
     }
@@ -97,15 +82,15 @@ impl KnownMounts {
 }
 
 impl Mounts {
-    fn add(&mut self, place: BoundDirectory, origin: MountOrigin) -> io::Result<()> {
+    fn add(&mut self, id: u64, origin: MountOrigin) -> io::Result<()> {
         let is_full = self.origins.len() >= MOST_MOUNTS;
         while is_full && self.origins.len() > MOST_MOUNTS / 2 {
             self.origins.pop_first();
         }
-        self.origins.entry(place.clone()).or_insert(origin);
+        self.origins.entry(id).or_insert(origin);
         let Some(notes) = &mut self.notes else { return Ok(()) };
         notes.open = Some(match notes.open.take().filter(|_| !is_full) {
-            Some(file) => notes.append(file, self.origins.range(&place..=&place))?,
+            Some(file) => notes.append(file, self.origins.range(id..=id))?,
             None => notes.write_afresh(&self.origins)?,
         });
         Ok(())
@@ -117,17 +102,17 @@ impl NotesFile {
     fn append<'a>(
         &self,
         mut file: File,
-        origins: impl Iterator<Item = (&'a BoundDirectory, &'a MountOrigin)>,
+        origins: impl Iterator<Item = (&'a u64, &'a MountOrigin)>,
     ) -> io::Result<File> {
         let mut bytes = Vec::new();
-        for ((id, _), origin) in origins {
+        for (id, origin) in origins {
             let note = FORMAT.encode(&(&self.boot, id, origin));
             bytes.extend((note.len() as u32).to_le_bytes().into_iter().chain(note));
         }
         file.write_all(&bytes).map(|()| file)
     }
 
-    fn write_afresh(&self, origins: &BTreeMap<BoundDirectory, MountOrigin>) -> io::Result<File> {
+    fn write_afresh(&self, origins: &BTreeMap<u64, MountOrigin>) -> io::Result<File> {
         let draft = format!("{}.draft", self.name);
         self.dir.remove_if_present(&draft)?;
         let file = self.dir.create(&draft)?;
