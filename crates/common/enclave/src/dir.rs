@@ -1,7 +1,8 @@
 //! An enclave's one directory. The host owns it, and may fill it with traps.
 
-use crate::mount_source::{MountSource, path_of};
-use rustix::fs::{AtFlags, CWD, FlockOperation, Mode, OFlags, StatxFlags};
+use crate::file_id::{FileId, look_up, path_of};
+use crate::mount_source::MountSource;
+use rustix::fs::{AtFlags, CWD, FlockOperation, Mode, OFlags};
 use rustix::io::Errno;
 use std::fs::File;
 use std::io::{self, ErrorKind};
@@ -26,19 +27,6 @@ struct Opened {
     reachable: bool,
     /// Of a directory that is bound into its host's container.
     source: Option<MountSource>,
-}
-
-/// Tells a file from any other that is later given its name.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct FileId {
-    device: (u32, u32),
-    inode: u64,
-}
-
-impl FileId {
-    pub fn of(file: impl AsFd) -> io::Result<Self> {
-        Ok(look_up(file, Path::new(""))?.0)
-    }
 }
 
 /// Holds a directory for one process, until it is dropped or the process ends.
@@ -336,14 +324,6 @@ impl AsFd for Dir {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.0.fd.as_fd()
     }
-}
-
-/// A file's identity and length. Asking for its times too would make its next write record them.
-pub(crate) fn look_up(start: impl AsFd, path: &Path) -> Result<(FileId, u64), Errno> {
-    let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::EMPTY_PATH;
-    let found = rustix::fs::statx(start, path, flags, StatxFlags::INO | StatxFlags::SIZE)?;
-    let device = (found.stx_dev_major, found.stx_dev_minor);
-    Ok((FileId { device, inode: found.stx_ino }, found.stx_size))
 }
 
 /// A name of one component cannot lead out of the directory.

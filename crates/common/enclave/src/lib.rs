@@ -12,12 +12,14 @@
 pub mod channel;
 mod dir;
 pub mod enclosure;
+mod file_id;
 mod mount_source;
 mod mount_table;
 mod process;
 pub mod stand_in;
 
-pub use dir::{Dir, DirLock, DirSync, FileId, RemovedFile};
+pub use dir::{Dir, DirLock, DirSync, RemovedFile};
+pub use file_id::FileId;
 pub use mount_source::{BoundDirectory, MountOrigin};
 pub use process::is_launched_process;
 pub use stand_in::StandIn;

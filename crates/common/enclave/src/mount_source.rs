@@ -4,7 +4,7 @@
 //! place. The rule is that a directory is in place while one of the paths that the machine had for its mount leads
 //! to it, and none leads to a rival. Paths are followed in the table of mounts, since an enclave may lack the right to.
 
-use crate::dir::{FileId, look_up};
+use crate::file_id::{FileId, look_up, path_of};
 use crate::mount_table::{MountLine, MountTable};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
@@ -59,11 +59,6 @@ pub(crate) struct MountSource {
     origin: MountOrigin,
     /// How much of the machine's table decides, until the next mount or unmount.
     lines: Mutex<usize>,
-}
-
-/// The kernel follows a directory through renames, and marks the path once it is deleted.
-pub(crate) fn path_of(dir: impl AsFd) -> io::Result<PathBuf> {
-    std::fs::read_link(format!("/proc/self/fd/{}", dir.as_fd().as_raw_fd()))
 }
 
 impl MountSource {
