@@ -140,6 +140,8 @@ pub enum Bug {
     CatchesUpBeforeRaft,
     ReusesRoundNumbers,
     UnwrittenFounderKeepsItsVote,
+    UnwrittenFounderIsVouchedFor,
+    NoBallotIsPassedOn,
     PlansShareAKey,
     OnlyTheLeaderHelps,
     LeaderJudgedBySilence,
