@@ -117,6 +117,8 @@ fn relay_lines(
     let (runtime, mut follower) = (runtime()?, None);
     let mut forwarders = Vec::new();
     if let Some(gate) = greeting["url"].as_str().and_then(|url| url.strip_prefix("https://")) {
+        // No earlier, since the launch takes its limits from this process.
+        tallyguard_daemon::raise_file_limit()?;
         let client = client(gate.into());
         for (port, socket) in ports {
             forwarders.push((

@@ -46,6 +46,7 @@ pub fn run(args: Args, output: OutputMode) -> Result<()> {
     let pem = std::fs::read_to_string(&key).map_err(|why| unusable(&why))?;
     let key = TlsIdentity::from_pem(&pem).map_err(|why| unusable(&why))?;
     let load = move || trust.load().map_err(|why| ChannelError::BadArgument(format!("{why:#}")));
+    tallyguard_daemon::raise_file_limit()?;
     let (client, runtime) =
         (GateClient::new(gates, Box::new(load), key, timeout.timeout), runtime()?);
     let Some(port) = port else {

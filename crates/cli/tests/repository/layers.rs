@@ -124,6 +124,7 @@ fn unsafe_code_is_forbidden_outside_the_modules_that_call_c() {
                 "#[allow(unsafe_code)]\nmod heap;",
                 "#[allow(unsafe_code)]\nmod process;",
             ],
+            "program/gate" => &["#[allow(unsafe_code)]\nmod silence;"],
             "program/sqlite" => &["#[allow(unsafe_code)]\nmod raw;"],
             "program/python" => &["#[allow(unsafe_code)]\nmod interpreter;"],
             "program/c" => &["#![allow(unsafe_code"],

@@ -3,6 +3,7 @@
 //! Waking a thread costs its waker more than relaying a reply does, and the waker is often the program. So each
 //! connection stays on one thread, and that stays awake through a burst. See `journal/mount.md`.
 
+use crate::room::{Arrival, ConnectionRoom};
 use std::io;
 use std::net::TcpStream;
 use std::num::NonZero;
@@ -27,7 +28,8 @@ struct ConnectionThread {
 /// Runs `attend` for each connection, unless the listener is unusable. Connections outlast this call.
 pub(crate) async fn accept_for_ever<F: Future<Output = io::Result<()>> + Send + 'static>(
     listener: std::net::TcpListener,
-    attend: impl Fn(tokio::net::TcpStream) -> F + Clone + Send + 'static,
+    room: &Arc<ConnectionRoom>,
+    attend: impl Fn(tokio::net::TcpStream, Arrival) -> F + Clone + Send + 'static,
 ) -> io::Result<()> {
     static THREADS: tokio::sync::OnceCell<Vec<ConnectionThread>> =
         tokio::sync::OnceCell::const_new();
@@ -36,7 +38,10 @@ pub(crate) async fn accept_for_ever<F: Future<Output = io::Result<()>> + Send + 
     let listener = TcpListener::from_std(listener)?;
     for thread in threads.iter().cycle() {
         match listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
-            Ok(socket) => thread.take(socket, attend.clone()),
+            Ok(socket) => {
+                let (arrival, attend) = (room.arrive().await, attend.clone());
+                thread.take(socket, move |socket| attend(socket, arrival));
+            }
             Err(_) => tokio::time::sleep(ACCEPT_PAUSE).await,
         }
     }

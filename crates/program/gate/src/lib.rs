@@ -4,17 +4,23 @@
 //! of a reply, and releases it only after a later round of the mesh, which acks every file change so
 //! far and confirms the owner. Clients reach it over the attested channel, through a [`GateClient`].
 //! `protocol.md` says what the two send each other.
-#![forbid(unsafe_code)]
+#![deny(unsafe_code)]
 
 mod client;
 mod connection_threads;
 mod holding;
 mod opening;
 mod output;
+mod owner_search;
+mod room;
 mod server;
+#[allow(unsafe_code)]
+mod silence;
 mod tunnel;
 
-pub use client::{GateClient, TrustLoader};
+pub use client::GateClient;
 pub use opening::{GateRequest, parse_opening};
 pub use output::ProgramOutput;
+pub use owner_search::TrustLoader;
+pub use room::limit_on_open_files;
 pub use server::{PortOpener, ReplyGate};

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use tallyguard_files::FileSystem;
 use tallyguard_sdk::Error;
-use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::watch;
 
 const RECORD: &str = "output";
@@ -54,7 +54,17 @@ impl ProgramOutput {
         let _ = self.readers.subscribe().wait_for(|&count| count > 0).await;
     }
 
-    pub(crate) async fn relay_held(&self, mut client: impl AsyncWrite + Unpin) -> io::Result<()> {
+    /// A reader that has left would else keep its place until the program prints again.
+    pub(crate) async fn relay_held(&self, client: impl AsyncRead + AsyncWrite) -> io::Result<()> {
+        let ((mut from, to), mut unheard) = (tokio::io::split(client), tokio::io::sink());
+        tokio::select! {
+            biased;
+            sent = self.send_held(to) => sent,
+            Err(why) = tokio::io::copy(&mut from, &mut unheard) => Err(why),
+        }
+    }
+
+    async fn send_held(&self, mut client: impl AsyncWrite + Unpin) -> io::Result<()> {
         self.readers.send_modify(|count| *count += 1);
         let (mut tail, mut sent) = (self.tail.subscribe(), 0);
         loop {

@@ -4,6 +4,8 @@ use crate::connection_threads::accept_for_ever;
 use crate::holding::{HeldPiece, relay_held};
 use crate::opening::{GateRequest, answer_head, parse_opening, read_head};
 use crate::output::ProgramOutput;
+use crate::room::{Arrival, ConnectionRoom};
+use crate::silence::SilenceWatch;
 use crate::tunnel::{flush_on_close, pass_requests, reset_on_close};
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -12,9 +14,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use tallyguard_channel::{KeyPin, ProgramChannel};
 use tallyguard_files::Acks;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::sync::watch;
+use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
@@ -37,27 +39,38 @@ pub struct ReplyGate {
     ports: BTreeMap<u16, AtomicBool>,
     open_port: PortOpener,
     output: Arc<ProgramOutput>,
+    room: Arc<ConnectionRoom>,
     /// Each admitted connection has a receiver. It is true once the program has ended.
     admitted: watch::Sender<bool>,
 }
 
+/// A caller that may have what it has asked for.
+struct AdmittedCaller {
+    client: TlsStream<TcpStream>,
+    request: GateRequest,
+    _place: OwnedSemaphorePermit,
+}
+
 impl ReplyGate {
+    /// `open_files` is the process's limit, of which it leaves the volume three eighths.
     pub fn new(
         channel: ProgramChannel,
         acks: Acks,
         callers: Vec<KeyPin>,
         (ports, open_port): (&[u16], PortOpener),
         output: Arc<ProgramOutput>,
+        open_files: u64,
     ) -> Arc<Self> {
         let tls = Arc::new(channel.identity().server_config()).into();
         let ports = ports.iter().map(|&port| (port, AtomicBool::new(false))).collect();
-        let admitted = watch::Sender::new(false);
-        Arc::new(Self { channel, tls, acks, callers, ports, open_port, output, admitted })
+        let (room, admitted) = (ConnectionRoom::new(open_files / 8 * 5), watch::Sender::new(false));
+        Arc::new(Self { channel, tls, acks, callers, ports, open_port, output, room, admitted })
     }
 
     /// Takes connections for ever, unless the listener is unusable.
     pub async fn serve(self: Arc<Self>, listener: std::net::TcpListener) -> io::Result<()> {
-        accept_for_ever(listener, move |socket| self.clone().attend(socket)).await
+        let room = self.room.clone();
+        accept_for_ever(listener, &room, move |socket, it| self.clone().attend(socket, it)).await
     }
 
     /// Call it when the program has ended. It returns once every client has had its last replies.
@@ -66,8 +79,34 @@ impl ReplyGate {
         self.admitted.closed().await;
     }
 
-    async fn attend(self: Arc<Self>, socket: TcpStream) -> io::Result<()> {
+    async fn attend(self: Arc<Self>, socket: TcpStream, arrival: Arrival) -> io::Result<()> {
         socket.set_nodelay(true)?;
+        let silence = SilenceWatch::on(&socket)?;
+        let caller = tokio::select! {
+            biased;
+            caller = self.admit(socket, &arrival) => caller?,
+            () = arrival.must_give_way() => None,
+        };
+        let Some(AdmittedCaller { mut client, request, _place }) = caller else { return Ok(()) };
+        drop(arrival);
+        let program_has_ended = self.admitted.subscribe();
+        client.write_all(answer_head(200).as_bytes()).await?;
+        client.flush().await?;
+        let serving = async {
+            match request {
+                GateRequest::Port(port) => self.tunnel(&mut client, port, program_has_ended).await,
+                _ => self.output.relay_held(&mut client).await,
+            }
+        };
+        silence.during(serving).await
+    }
+
+    /// It answers any other caller itself.
+    async fn admit(
+        &self,
+        socket: TcpStream,
+        arrival: &Arrival,
+    ) -> io::Result<Option<AdmittedCaller>> {
         let opening = async {
             let mut client = self.tls.accept(socket).await?;
             io::Result::Ok((parse_opening(&read_head(&mut client).await?), client))
@@ -85,23 +124,18 @@ impl ReplyGate {
             Some(GateRequest::Port(port)) if !self.ports.contains_key(&port) => {
                 (404, String::new())
             }
-            Some(request) => {
-                let program_has_ended = self.admitted.subscribe();
-                client.write_all(answer_head(200).as_bytes()).await?;
-                client.flush().await?;
-                return match request {
-                    GateRequest::Port(port) => self.tunnel(client, port, program_has_ended).await,
-                    _ => self.output.relay_held(client).await,
-                };
-            }
+            Some(request) => match arrival.lasting_place() {
+                Some(_place) => return Ok(Some(AdmittedCaller { client, request, _place })),
+                None => (503, String::new()),
+            },
         };
         client.write_all((answer_head(status) + &body).as_bytes()).await?;
-        client.shutdown().await
+        client.shutdown().await.map(|()| None)
     }
 
     async fn tunnel(
         self: &Arc<Self>,
-        client: TlsStream<TcpStream>,
+        client: impl AsyncRead + AsyncWrite,
         port: u16,
         mut has_ended: watch::Receiver<bool>,
     ) -> io::Result<()> {

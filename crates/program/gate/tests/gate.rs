@@ -1,8 +1,8 @@
 //! A gate and a proxy on real sockets. The test plays the program, and the mesh is in memory.
 
 use std::io::{ErrorKind, Read, Write};
-use std::net::{Shutdown, TcpListener, TcpStream};
-use std::sync::{Arc, Mutex};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 use tallyguard_channel::{ChannelError, ProgramChannel, TlsIdentity, Trust};
 use tallyguard_files::{CommitPace, FileSystem};
@@ -12,6 +12,7 @@ use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
 use tokio::runtime::Runtime;
 
 const PORT: u16 = 6379;
+const OPEN_FILES: u64 = 1024;
 /// A gate that leaks would seldom take longer to. A sound one is silent for any time.
 const SILENCE: Duration = Duration::from_millis(300);
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -38,36 +39,66 @@ fn boot(mesh: &MemoryMesh, disk: &MemoryDisk) -> (tallyguard_sdk::Volume, Arc<Fi
     (volume.clone(), FileSystem::open(volume, pace).unwrap().into())
 }
 
+/// The gate of a launch on `disk`, whose program listens on `program`.
+fn launch(
+    (mesh, disk): (&MemoryMesh, &MemoryDisk),
+    key: &TlsIdentity,
+    program: &TcpListener,
+    open_files: u64,
+) -> (Arc<ReplyGate>, Arc<FileSystem>, Arc<ProgramOutput>) {
+    let ((volume, files), inside) = (boot(mesh, disk), program.local_addr().unwrap());
+    let output = Arc::new(ProgramOutput::open(files.clone()));
+    let channel = ProgramChannel::new(&volume, "").unwrap();
+    let ports = (&[PORT][..], Box::new(move |_| TcpStream::connect(inside)) as _);
+    let callers = vec![key.pin()];
+    let gate = ReplyGate::new(channel, files.acks(), callers, ports, output.clone(), open_files);
+    (gate, files, output)
+}
+
 impl Site {
     fn new() -> Self {
+        Self::with_open_files(OPEN_FILES)
+    }
+
+    fn with_open_files(limit: u64) -> Self {
         let (mesh, disk) = (MemoryMesh::new(1), MemoryDisk::default());
-        let ((volume, files), key) = (boot(&mesh, &disk), TlsIdentity::generate(&[]).unwrap());
         let (program, outside, runtime) = (listener(), listener(), Runtime::new().unwrap());
-        let (inside, address) = (program.local_addr().unwrap(), outside.local_addr().unwrap());
-        let output = Arc::new(ProgramOutput::open(files.clone()));
-        let channel = ProgramChannel::new(&volume, "").unwrap();
-        let ports = (&[PORT][..], Box::new(move |_| TcpStream::connect(inside)) as _);
-        let gate = ReplyGate::new(channel, files.acks(), vec![key.pin()], ports, output.clone());
+        let (key, address) = (TlsIdentity::generate(&[]).unwrap(), outside.local_addr().unwrap());
+        let (gate, files, output) = launch((&mesh, &disk), &key, &program, limit);
         runtime.spawn(gate.serve(outside));
         Self { mesh, disk, files, output, program, gate: address.to_string(), key, runtime }
     }
 
+    /// Returns where the successor's program listens. Its files must be kept.
+    fn take_over(&self, outside: TcpListener) -> (TcpListener, Arc<FileSystem>) {
+        let (disk, program) = (self.disk.snapshot(), listener());
+        let (gate, files, _) = launch((&self.mesh, &disk), &self.key, &program, OPEN_FILES);
+        self.runtime.spawn(gate.serve(outside));
+        (program, files)
+    }
+
     fn client(&self, gate: &str, key: &TlsIdentity, volume: &str) -> Arc<GateClient> {
+        self.client_of(&[gate], key, volume)
+    }
+
+    fn client_of(&self, gates: &[&str], key: &TlsIdentity, volume: &str) -> Arc<GateClient> {
         let mut trust = Trust::in_any_program(self.mesh.testbed.authority.clone());
         trust.volume = Some(volume.into());
-        GateClient::new(
-            vec![gate.into()],
-            Box::new(move || Ok(trust.clone())),
-            key.clone(),
-            PATIENCE,
-        )
+        let gates = gates.iter().map(|&it| it.into()).collect();
+        GateClient::new(gates, Box::new(move || Ok(trust.clone())), key.clone(), PATIENCE)
+    }
+
+    /// Returns where it listens. It fails the test if it drops a connection.
+    fn proxy(&self, gates: &[&str]) -> SocketAddr {
+        let (proxy, client) = (listener(), self.client_of(gates, &self.key, "files"));
+        let address = proxy.local_addr().unwrap();
+        self.runtime.spawn(client.forward(proxy, PORT, |why| panic!("{why}")));
+        address
     }
 
     /// The client's end and the program's.
     fn connect_through(&self, gate: &str) -> (TcpStream, TcpStream) {
-        let (proxy, client) = (listener(), self.client(gate, &self.key, "files"));
-        let mut near = TcpStream::connect(proxy.local_addr().unwrap()).unwrap();
-        self.runtime.spawn(client.forward(proxy, PORT, |why| panic!("{why}")));
+        let mut near = TcpStream::connect(self.proxy(&[gate])).unwrap();
         let mut far = self.program.accept().unwrap().0;
         near.write_all(b"?").unwrap();
         assert_eq!(next(&mut far, PATIENCE), Ok(Some(b'?')));
@@ -203,27 +234,15 @@ fn the_end_of_the_output_is_kept_and_is_saved_before_it_is_read() {
 /// The old gate still accepts, as on a host that is cut off from the mesh alone.
 #[test]
 fn a_proxy_leaves_a_silent_owner_for_its_successor_on_another_host() {
-    let (site, proxy) = (Site::new(), listener());
+    let site = Site::new();
     let _context = site.runtime.enter();
     let standby = tokio::net::TcpSocket::new_v4().unwrap();
     standby.bind(([127, 0, 0, 1], 0).into()).unwrap();
-    let gates = vec![site.gate.clone(), standby.local_addr().unwrap().to_string()];
-    let trust = Trust::in_any_program(site.mesh.testbed.authority.clone());
-    let client =
-        GateClient::new(gates, Box::new(move || Ok(trust.clone())), site.key.clone(), PATIENCE);
-    let address = proxy.local_addr().unwrap();
-    site.runtime.spawn(client.forward(proxy, PORT, |why| panic!("{why}")));
+    let address = site.proxy(&[&site.gate, &standby.local_addr().unwrap().to_string()]);
     let mut stuck = TcpStream::connect(address).unwrap();
     let _far = site.program.accept().unwrap();
 
-    let ((volume, files), program) = (boot(&site.mesh, &site.disk.snapshot()), listener());
-    let inside = program.local_addr().unwrap();
-    let ports = (&[PORT][..], Box::new(move |_| TcpStream::connect(inside)) as _);
-    let output = Arc::new(ProgramOutput::open(files.clone()));
-    let channel = ProgramChannel::new(&volume, "").unwrap();
-    let gate = ReplyGate::new(channel, files.acks(), vec![site.key.pin()], ports, output);
-    site.runtime.spawn(gate.serve(standby.listen(16).unwrap().into_std().unwrap()));
-
+    let (program, _files) = site.take_over(standby.listen(16).unwrap().into_std().unwrap());
     assert_eq!(next(&mut stuck, PATIENCE), Err(ErrorKind::ConnectionReset));
     let mut near = TcpStream::connect(address).unwrap();
     program.accept().unwrap().0.write_all(b"!").unwrap();
@@ -258,8 +277,7 @@ fn a_client_that_sends_on_after_the_programs_last_reply_gets_that_and_then_a_res
 
 /// Only a probe can show that a silent client's machine has gone.
 #[test]
-#[should_panic = "the gate never probes its client"]
-fn known_issue_a_gate_keeps_watch_on_a_silent_client() {
+fn a_gate_keeps_watch_on_a_silent_client() {
     const ESTABLISHED: &str = "01";
     const KEEPALIVE_TIMER: &str = "02:";
     let site = Site::new();
@@ -277,33 +295,139 @@ fn known_issue_a_gate_keeps_watch_on_a_silent_client() {
     assert!(is_watched, "the gate never probes its client");
 }
 
-#[test]
-#[should_panic = "the client stays on the replaced launch"]
-fn known_issue_a_proxy_leaves_a_silent_owner_for_its_successor_at_the_same_address() {
-    let (site, shared) = (Site::new(), listener());
-    let (address, owner) = (shared.local_addr().unwrap(), Arc::new(Mutex::new(site.gate.clone())));
-    let latest = owner.clone();
-    // As on a shared port, new connections go to the latest launch, and old ones stay.
-    std::thread::spawn(move || {
-        for near in shared.incoming() {
-            let Ok(far) = TcpStream::connect(&*latest.lock().unwrap()) else { return };
-            let ends = [near.unwrap(), far].map(Arc::new);
-            for (from, to) in [(0, 1), (1, 0)].map(|(a, b)| (ends[a].clone(), ends[b].clone())) {
-                std::thread::spawn(move || std::io::copy(&mut &*from, &mut &*to));
+/// What a host does with a new connection to its shared port. Old ones stay as they are.
+enum Route {
+    To(String),
+    Hang,
+    Close,
+}
+
+struct HostsPort {
+    address: String,
+    route: Arc<Mutex<Route>>,
+    /// It tells of each connection that has led nowhere.
+    missed: mpsc::Receiver<()>,
+}
+
+impl HostsPort {
+    fn new(route: Route) -> Self {
+        let (shared, route, (miss, missed)) =
+            (listener(), Arc::new(Mutex::new(route)), mpsc::channel());
+        let (address, latest) = (shared.local_addr().unwrap().to_string(), route.clone());
+        std::thread::spawn(move || {
+            let mut hanging = Vec::new();
+            for near in shared.incoming().map(Result::unwrap) {
+                match &*latest.lock().unwrap() {
+                    Route::To(gate) => {
+                        let Ok(far) = TcpStream::connect(gate) else { return };
+                        join([near, far]);
+                        continue;
+                    }
+                    Route::Hang => hanging.push(near),
+                    Route::Close => drop(near),
+                }
+                let _ = miss.send(());
             }
-        }
-    });
-    let (mut stuck, _far) = site.connect_through(&address.to_string());
+        });
+        Self { address, route, missed }
+    }
 
-    let ((volume, files), outside) = (boot(&site.mesh, &site.disk.snapshot()), listener());
-    let inside = site.program.local_addr().unwrap();
-    let ports = (&[PORT][..], Box::new(move |_| TcpStream::connect(inside)) as _);
-    let output = Arc::new(ProgramOutput::open(files.clone()));
-    let channel = ProgramChannel::new(&volume, "").unwrap();
-    let gate = ReplyGate::new(channel, files.acks(), vec![site.key.pin()], ports, output);
-    *owner.lock().unwrap() = outside.local_addr().unwrap().to_string();
-    site.runtime.spawn(gate.serve(outside));
+    fn set(&self, route: Route) {
+        *self.route.lock().unwrap() = route;
+    }
 
-    let heard = next(&mut stuck, Duration::from_secs(5));
-    assert_eq!(heard, Err(ErrorKind::ConnectionReset), "the client stays on the replaced launch");
+    fn await_misses(&self, count: usize) {
+        (0..count).for_each(|_| self.missed.recv_timeout(PATIENCE).unwrap());
+    }
+
+    fn hand_over(&self, site: &Site) -> (TcpListener, Arc<FileSystem>) {
+        let outside = listener();
+        let gate = outside.local_addr().unwrap().to_string();
+        let successor = site.take_over(outside);
+        self.set(Route::To(gate));
+        successor
+    }
+}
+
+fn join(ends: [TcpStream; 2]) {
+    let ends = ends.map(Arc::new);
+    for (from, to) in [(0, 1), (1, 0)].map(|(a, b)| (ends[a].clone(), ends[b].clone())) {
+        std::thread::spawn(move || {
+            let _ = std::io::copy(&mut &*from, &mut &*to);
+            to.shutdown(Shutdown::Write)
+        });
+    }
+}
+
+/// A look at the old launch still hangs, and would for longer than the test waits.
+#[test]
+fn a_proxy_leaves_a_silent_owner_for_its_successor_at_the_same_address() {
+    let site = Site::new();
+    let port = HostsPort::new(Route::To(site.gate.clone()));
+    let (mut stuck, _far) = site.connect_through(&port.address);
+    port.set(Route::Hang);
+    port.await_misses(1);
+    let _successor = port.hand_over(&site);
+    assert_eq!(next(&mut stuck, PATIENCE / 2), Err(ErrorKind::ConnectionReset));
+}
+
+#[test]
+fn a_reader_of_the_output_leaves_a_silent_owner_too() {
+    let site = Site::new();
+    let port = HostsPort::new(Route::To(site.gate.clone()));
+    let reader = site.client(&port.address, &site.key, "files");
+    let reading = site.runtime.spawn(async move { reader.follow_output(Vec::new()).await });
+    site.runtime.block_on(site.output.has_a_reader());
+    let _successor = port.hand_over(&site);
+    let ended = site.runtime.block_on(async { tokio::time::timeout(PATIENCE, reading).await });
+    assert!(ended.unwrap().unwrap().is_err());
+}
+
+/// The dark host would time out only after the test has.
+#[test]
+fn a_dark_host_hides_no_restart_from_a_client_that_came_in_the_gap() {
+    let site = Site::new();
+    let [home, dark] = [Route::To(site.gate.clone()), Route::Hang].map(HostsPort::new);
+    let proxy = site.proxy(&[&home.address, &dark.address]);
+    let _first = (TcpStream::connect(proxy).unwrap(), site.program.accept().unwrap());
+    home.set(Route::Close);
+    let mut near = TcpStream::connect(proxy).unwrap();
+    // Its own attempt, and then looks for the owner.
+    home.await_misses(4);
+    let (program, _files) = home.hand_over(&site);
+    std::thread::spawn(move || program.accept().unwrap().0.write_all(b"!"));
+    assert_eq!(next(&mut near, PATIENCE / 2), Ok(Some(b'!')));
+}
+
+/// Of these, a gate takes two for callers that it does not know yet, and six pairs for tunnels.
+const FEW_OPEN_FILES: u64 = 24;
+
+#[test]
+fn a_gate_turns_away_the_connections_that_would_take_the_volumes_descriptors() {
+    let site = Site::with_open_files(FEW_OPEN_FILES);
+    let mut ends = Vec::from_iter((0..5).map(|_| site.connect()));
+    let reader = site.client(&site.gate, &site.key, "files");
+    let reading = site.runtime.spawn(async move { reader.follow_output(Vec::new()).await });
+    site.runtime.block_on(site.output.has_a_reader());
+    let client = site.client(&site.gate, &site.key, "files");
+    let refusal = site.runtime.block_on(client.check(PORT)).unwrap_err();
+    assert!(refusal.to_string().contains("as many connections"), "{refusal}");
+    ends[0].1.write_all(b"!").unwrap();
+    assert_eq!(next(&mut ends[0].0, PATIENCE), Ok(Some(b'!')));
+
+    // A reader that leaves gives its place back, though the program prints nothing.
+    reading.abort();
+    let deadline = std::time::Instant::now() + PATIENCE;
+    while site.runtime.block_on(client.check(PORT)).is_err() {
+        assert!(std::time::Instant::now() < deadline, "its place stays taken");
+    }
+}
+
+#[test]
+fn callers_that_say_nothing_give_way_to_a_client() {
+    let site = Site::with_open_files(FEW_OPEN_FILES);
+    let mut strangers = [(); 2].map(|()| TcpStream::connect(&site.gate).unwrap());
+    let _ends = site.connect();
+    let mut has_gone = |at: usize| next(&mut strangers[at], SILENCE) == Ok(None);
+    assert!(has_gone(0) || has_gone(1), "they have no bound");
 }

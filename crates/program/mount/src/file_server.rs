@@ -14,7 +14,7 @@ use tallyguard_channel::ProgramChannel;
 use tallyguard_enclave::channel;
 use tallyguard_enclave::enclosure::Enclosed;
 use tallyguard_files::{CommitPace, FileSystem, FuseServer};
-use tallyguard_gate::{ProgramOutput, ReplyGate};
+use tallyguard_gate::{ProgramOutput, ReplyGate, limit_on_open_files};
 use tallyguard_sdk::{Error, SharedPort, Volume, setting};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::spawn_blocking;
@@ -97,7 +97,14 @@ fn boot() -> Result<FileServer, Error> {
     let output = Arc::new(ProgramOutput::open(files.clone()));
     let (channel, link) = (ProgramChannel::new(&volume, "")?, inside.clone());
     let ports = (&plan.ports[..], Box::new(move |port| link.connect(port)) as _);
-    let gate = ReplyGate::new(channel, files.acks(), callers, ports, output.clone());
+    let gate = ReplyGate::new(
+        channel,
+        files.acks(),
+        callers,
+        ports,
+        output.clone(),
+        limit_on_open_files(),
+    );
     Ok(FileServer { volume, files, output, gate, port, inside, awaits_reader })
 }
 
