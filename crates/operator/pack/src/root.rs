@@ -4,7 +4,7 @@
 
 use crate::{PackRoom, Unpackable};
 use anyhow::{Context, Result, bail, ensure};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Permissions};
 use std::io::{BufWriter, Read};
 use std::os::unix::fs::PermissionsExt;
@@ -40,9 +40,13 @@ enum RootEntry {
     Link(PathBuf),
 }
 
-/// By its path, which has no link in it.
 #[derive(Default)]
-struct RootFiles(BTreeMap<PathBuf, RootEntry>);
+struct RootFiles {
+    /// By its path, which has no link in it.
+    entries: BTreeMap<PathBuf, RootEntry>,
+    /// The folders that some path leaves by `..`. It leads nowhere without them.
+    passed: BTreeSet<PathBuf>,
+}
 
 /// Returns how many files it has packed. The same files give the same bytes.
 pub fn pack_root(recipe: &RootRecipe, out: &Path) -> Result<usize> {
@@ -53,19 +57,20 @@ pub fn pack_root(recipe: &RootRecipe, out: &Path) -> Result<usize> {
     let (plan, mut root) = (plan(recipe)?, RootFiles::default());
     let program = root.add(&plan.program)?;
     ensure!(
-        root.0[&program] == RootEntry::File { is_executable: true },
+        root.entries[&program] == RootEntry::File { is_executable: true },
         Unpackable(format!("{:?} is not an executable file", plan.program))
     );
     for file in recipe.files {
         root.add(&std::path::absolute(file)?)?;
     }
     root.add_interpreters()?;
-    root.add_libraries(&plan)?;
-    if let Some(hidden) = root.0.keys().find(|path| path.starts_with(&plan.directory)) {
+    root.add_libraries(&plan, &program)?;
+    root.add_passed_folders(&plan);
+    if let Some(hidden) = root.entries.keys().find(|path| path.starts_with(&plan.directory)) {
         bail!(Unpackable(format!("the mount would hide {hidden:?}; choose another --mount")));
     }
     root.write(&plan, out).with_context(|| format!("cannot write {out:?}"))?;
-    Ok(root.0.values().filter(|it| matches!(it, RootEntry::File { .. })).count())
+    Ok(root.entries.values().filter(|it| matches!(it, RootEntry::File { .. })).count())
 }
 
 fn plan(recipe: &RootRecipe) -> Result<MountPlan> {
@@ -119,8 +124,8 @@ impl RootFiles {
         let metadata = real.metadata().with_context(refusal)?;
         if metadata.is_file() {
             let is_executable = metadata.permissions().mode() & 0o111 != 0;
-            self.0.insert(real.clone(), RootEntry::File { is_executable });
-        } else if self.0.insert(real.clone(), RootEntry::Folder).is_none() {
+            self.entries.insert(real.clone(), RootEntry::File { is_executable });
+        } else if self.entries.insert(real.clone(), RootEntry::Folder).is_none() {
             for entry in fs::read_dir(&real).with_context(refusal)? {
                 let entry = entry?.path();
                 // A link to nowhere, a socket or a device cannot be of use in the root.
@@ -138,7 +143,10 @@ impl RootFiles {
         let mut links = 0..MAX_LINKS;
         while let Some(part) = rest.components().next() {
             match part {
-                Component::ParentDir => drop(real.pop()),
+                Component::ParentDir => {
+                    self.passed.insert(real.clone());
+                    real.pop();
+                }
                 Component::CurDir => {}
                 _ => real.push(part),
             }
@@ -147,11 +155,22 @@ impl RootFiles {
                 ensure!(links.next().is_some(), "its links go round in a circle");
                 let target = real.read_link()?;
                 rest = target.join(rest);
-                self.0.insert(real.clone(), RootEntry::Link(target));
+                self.entries.insert(real.clone(), RootEntry::Link(target));
                 real.pop();
             }
         }
         Ok(real)
+    }
+
+    /// They are empty. Those that the enclosure has anyway are left out.
+    fn add_passed_folders(&mut self, plan: &MountPlan) {
+        for folder in std::mem::take(&mut self.passed) {
+            let next = self.entries.range(folder.clone()..).next();
+            let is_packed = next.is_some_and(|(path, _)| path.starts_with(&folder));
+            if !is_packed && !is_special(&folder) && !plan.directory.starts_with(&folder) {
+                self.entries.insert(folder, RootEntry::Folder);
+            }
+        }
     }
 
     fn files(&self) -> Vec<(PathBuf, bool)> {
@@ -159,7 +178,7 @@ impl RootFiles {
             RootEntry::File { is_executable } => Some((path.clone(), is_executable)),
             _ => None,
         };
-        self.0.iter().filter_map(file).collect()
+        self.entries.iter().filter_map(file).collect()
     }
 
     /// Those that executable scripts name in their first lines, if this machine has them.
@@ -182,7 +201,7 @@ impl RootFiles {
     }
 
     /// The system's loader says what each file needs, with the program's own environment.
-    fn add_libraries(&mut self, plan: &MountPlan) -> Result<()> {
+    fn add_libraries(&mut self, plan: &MountPlan, program: &Path) -> Result<()> {
         let mut binaries = Vec::new();
         for (path, _) in self.files() {
             binaries.extend(first_bytes(&path)?.starts_with(b"\x7fELF").then_some(path));
@@ -192,9 +211,15 @@ impl RootFiles {
         ldd.env_clear().env("PATH", SEARCH_PATH).envs(for_the_loader).args(&binaries);
         // Its status only tells whether some file was static.
         let listed = String::from_utf8(ldd.output().context("cannot run ldd")?.stdout)?;
-        for line in listed.lines().filter_map(|line| line.strip_prefix('\t')) {
+        // It heads each file's list with its path, unless there is only one.
+        let (mut user, mut missing) = (binaries.first().map_or(program, |it| it), Vec::new());
+        for line in listed.lines() {
+            let Some(line) = line.strip_prefix('\t') else {
+                user = line.strip_suffix(':').map_or(user, Path::new);
+                continue;
+            };
             let (name, found) = line.split_once(" => ").unwrap_or((line, line));
-            ensure!(found != "not found", Unpackable(format!("the library {name} is missing")));
+            missing.extend((found == "not found").then_some((name, user)));
             if let Some((path, _)) = found.rsplit_once(" (0x").filter(|_| found.starts_with('/')) {
                 self.add(path.as_ref())?;
                 if Path::new(LOADER_CACHE).exists() {
@@ -202,7 +227,19 @@ impl RootFiles {
                 }
             }
         }
-        Ok(())
+        missing.into_iter().try_for_each(|(name, user)| self.check_loadable(name, user, program))
+    }
+
+    /// For a library that the loader does not find by itself. The program may load it by its path before `user`
+    /// needs it, as a Java runtime does.
+    fn check_loadable(&self, name: &str, user: &Path, program: &Path) -> Result<()> {
+        let packed = self.entries.keys().find(|path| path.ends_with(name));
+        let advice = match packed.and_then(|path| path.parent()) {
+            Some(_) if user != program => return Ok(()),
+            Some(folder) => format!("add --env LD_LIBRARY_PATH={}", folder.display()),
+            None => "name its folder with --env LD_LIBRARY_PATH=FOLDER".into(),
+        };
+        bail!(Unpackable(format!("the library {name} is missing, and {user:?} needs it; {advice}")))
     }
 
     fn write(&self, plan: &MountPlan, out: &Path) -> Result<()> {
@@ -216,7 +253,7 @@ impl RootFiles {
             PLAN_ENTRY,
             &*plan,
         )?;
-        for (path, entry) in &self.0 {
+        for (path, entry) in &self.entries {
             let name = path.strip_prefix("/")?;
             match entry {
                 RootEntry::Folder => {

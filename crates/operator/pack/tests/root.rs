@@ -15,8 +15,7 @@ fn pack(program: &Path, files: &[PathBuf], out: &Path) -> anyhow::Result<usize> 
 }
 
 #[test]
-#[should_panic = "the pack's program leads nowhere"]
-fn known_issue_a_program_that_is_named_through_a_parent_folder_is_found_in_its_pack() {
+fn a_program_that_is_named_through_a_parent_folder_is_found_in_its_pack() {
     let scratch = tempfile::tempdir().unwrap();
     let at = |name: &str| scratch.path().join(name);
     fs::create_dir(at("work")).unwrap();
@@ -31,16 +30,29 @@ fn known_issue_a_program_that_is_named_through_a_parent_folder_is_found_in_its_p
 
 /// A program can load the first library by its path, and then the second, as a Java runtime does.
 #[test]
-#[should_panic = "the library libcore.so is missing"]
-fn known_issue_a_library_that_is_among_the_packed_files_is_not_called_missing() {
+fn a_library_that_is_among_the_packed_files_is_not_called_missing() {
     const BUILD: &str = "mkdir -p lib/server
         echo 'int core(void) { return 7; }' > core.c
         echo 'int core(void); int plugin(void) { return core(); }' > plugin.c
         cc -shared -fPIC -Wl,-soname,libcore.so -o lib/server/libcore.so core.c
-        cc -shared -fPIC -o lib/plugin.so plugin.c -Llib/server -lcore";
+        cc -shared -fPIC -o lib/plugin.so plugin.c -Llib/server -lcore
+        echo 'int core(void); int main(void) { return core(); }' > main.c
+        cc -o main main.c -Llib/server -lcore";
     let scratch = tempfile::tempdir().unwrap();
     assert!(
         Command::new("sh").args(["-ec", BUILD]).current_dir(&scratch).status().unwrap().success()
     );
-    pack("/bin/sh".as_ref(), &[scratch.path().join("lib")], &scratch.path().join("pack")).unwrap();
+    let at = |name: &str| scratch.path().join(name);
+    pack("/bin/sh".as_ref(), &[at("lib")], &at("pack")).unwrap();
+
+    let refusal =
+        |program: &Path, file| pack(program, &[at(file)], &at("pack")).unwrap_err().to_string();
+    let lacking = refusal("/bin/sh".as_ref(), "lib/plugin.so");
+    assert!(
+        lacking.contains("libcore.so is missing") && lacking.contains("plugin.so"),
+        "{lacking}"
+    );
+    // Nothing runs before the program itself, so nothing could load the library for it.
+    let unfound = refusal(&at("main"), "lib");
+    assert!(unfound.ends_with("/lib/server"), "{unfound}");
 }
