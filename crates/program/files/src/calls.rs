@@ -8,7 +8,7 @@ use crate::format::{
     FileNode, FileOwner, InodeKind, InodeNumber, ListedName, OwnerNumber, ROOT, VERSION,
 };
 use crate::keys;
-use crate::names::NamePlace;
+use crate::names::{EVERY_NAME, NamePlace};
 use crate::staged_view::StagedView;
 use crate::staging::{CallReturns, CallWrites, CommitPace, Staging};
 use crate::waiting::ChangeNumber;
@@ -103,7 +103,7 @@ impl FileSystem {
     /// Without `.` and `..`, in no particular order.
     pub fn list(&self, directory: InodeNumber) -> FileResult<Vec<ListedName>> {
         let look = self.look();
-        look.directory(directory).and_then(|_| look.names(directory, usize::MAX))
+        look.directory(directory).and_then(|_| look.names(directory, EVERY_NAME, usize::MAX))
     }
 
     pub fn read(&self, number: InodeNumber, offset: u64, length: usize) -> FileResult<Vec<u8>> {

@@ -8,8 +8,9 @@ use crate::change::{FileError, FileResult, require};
 use crate::connection::aborted;
 use crate::direct_writes::{DirectWrites, asks_for_a_sync, only_writes};
 use crate::format::{
-    BLOCK, FileNode, FileOwner, InodeKind, InodeNumber, ListedName, MAX_NAME, OwnerNumber, ROOT,
+    BLOCK, FileNode, FileOwner, InodeKind, InodeNumber, MAX_NAME, OwnerNumber, ROOT,
 };
+use crate::listing::Listing;
 use crate::long_writes::{CallReader, LongWrites, is_full};
 use crate::names::NamePlace;
 use crate::request_turn::RequestTurn;
@@ -44,8 +45,8 @@ pub struct FuseServer {
     launch: u32,
     /// How often the kernel has been told of each inode, less what it has forgotten.
     lookups: Mutex<HashMap<InodeNumber, u64>>,
-    /// Each open directory as it was when its listing began, so that removals skip no name.
-    listings: Mutex<HashMap<u64, Arc<[ListedName]>>>,
+    /// By the handle of each open directory.
+    listings: Mutex<HashMap<u64, Listing>>,
     next_handle: AtomicU64,
     habit: Mutex<SyncHabit>,
     turn: Arc<RequestTurn>,
@@ -153,27 +154,6 @@ impl FuseServer {
     fn new_file(&self, kind: InodeKind, mode: Mode, owner: Owner) -> NewFile<'static> {
         let owner = FileOwner { user: self.stored(owner.uid), group: self.stored(owner.gid) };
         NewFile { kind, permissions: mode.bits(), owner, contents: &[] }
-    }
-
-    fn listing(
-        &self,
-        directory: InodeNumber,
-        handle: u64,
-        at: u64,
-    ) -> FileResult<Arc<[ListedName]>> {
-        if let Some(begun) = locked(&self.listings).get(&handle).filter(|_| at > 0) {
-            return Ok(begun.clone());
-        }
-        let kind = self.files.attributes(directory)?.kind;
-        let InodeKind::Directory { parent } = kind else { return Err(Errno::ENOTDIR.into()) };
-        let dots = [(".", directory), ("..", parent)].map(|(name, number)| ListedName {
-            name: name.into(),
-            number,
-            kind,
-        });
-        let names: Arc<[_]> = dots.into_iter().chain(self.files.list(directory)?).collect();
-        locked(&self.listings).insert(handle, names.clone());
-        Ok(names)
     }
 
     fn forget_and_purge(&self, number: InodeNumber, forgotten: u64) -> FileResult<()> {
@@ -455,19 +435,23 @@ impl Filesystem for FuseServer {
         at: u64,
         mut reply: ReplyDirectory,
     ) {
-        answer!(self, reply, self.listing(ino.0, handle.0, at), |names| {
-            for (next, it) in (at + 1..).zip(names.iter().skip(at as usize)) {
+        // The kernel reads one handle from one thread at a time.
+        let listing = locked(&self.listings).remove(&handle.0);
+        let mut listing = listing.unwrap_or_else(|| Listing::of(ino.0));
+        let filled = listing.after(&self.files, at).map(|names| {
+            for (next, it) in names {
                 if reply.add(
                     INodeNo(it.number),
-                    next,
+                    *next,
                     file_type(it.kind),
                     OsStr::from_bytes(&it.name),
                 ) {
                     break;
                 }
             }
-            reply.ok();
         });
+        locked(&self.listings).insert(handle.0, listing);
+        answer!(self, reply, filled, |()| reply.ok());
     }
 
     fn releasedir(

@@ -14,6 +14,7 @@ mod direct_writes;
 mod format;
 mod kernel;
 mod keys;
+mod listing;
 mod long_writes;
 mod names;
 mod removals;
@@ -22,6 +23,8 @@ mod staged_view;
 mod staging;
 mod sweeps;
 mod sync_habit;
+#[cfg(test)]
+mod test_mount;
 mod waiting;
 
 pub use acks::{Acks, HeldWrite};

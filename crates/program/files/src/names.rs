@@ -12,6 +12,10 @@ const NAME_BYTES: i64 = 128;
 /// A directory, and a name in it.
 pub(crate) type NamePlace<'a> = (InodeNumber, &'a [u8]);
 
+/// The names after the first, up to and with the second.
+pub(crate) type NameSpan<'a> = (&'a [u8], Option<&'a [u8]>);
+pub(crate) const EVERY_NAME: NameSpan = (&[], None);
+
 impl FileCall<'_> {
     pub fn directory(&self, number: InodeNumber) -> FileResult<FileNode> {
         let inode = self.inode(number)?;
@@ -29,14 +33,22 @@ impl FileCall<'_> {
         Ok(self.find(place)?.ok_or(Errno::ENOENT)?)
     }
 
-    /// All of a directory's names, or at least `enough`.
-    pub fn names(&self, directory: InodeNumber, enough: usize) -> FileResult<Vec<ListedName>> {
+    /// All of a directory's names in that span, or at least its first `enough`, in no particular order.
+    pub fn names(
+        &self,
+        directory: InodeNumber,
+        (after, last): NameSpan,
+        enough: usize,
+    ) -> FileResult<Vec<ListedName>> {
         let prefix = keys::name(directory, &[]);
         let listed = |(key, value): (Vec<u8>, Vec<u8>)| {
             let NameTarget { number, kind } = decode(&value)?;
             Ok(ListedName { name: key[prefix.len()..].into(), number, kind })
         };
-        self.before.scan(&KeyRange::prefix(&prefix), enough)?.into_iter().map(listed).collect()
+        let past = |name| [&prefix[..], name, &[0]].concat();
+        let range = KeyRange::prefix(&prefix).starting_at(past(after));
+        let range = last.into_iter().fold(range, |range, last| range.before(past(last)));
+        self.before.scan(&range, enough)?.into_iter().map(listed).collect()
     }
 
     pub fn add_name(&mut self, place: NamePlace, number: InodeNumber) -> FileResult<FileNode> {
@@ -53,7 +65,7 @@ impl FileCall<'_> {
         let NameTarget { number, kind } = self.found(place)?;
         let mismatch = if is_directory { Errno::ENOTDIR } else { Errno::EISDIR };
         require(kind.is_directory() == is_directory, mismatch)?;
-        require(!is_directory || self.names(number, 1)?.is_empty(), Errno::ENOTEMPTY)?;
+        require(!is_directory || self.names(number, EVERY_NAME, 1)?.is_empty(), Errno::ENOTEMPTY)?;
         if self.take_name(place, number)?.links == 0 {
             self.put(keys::orphan(number), &());
         }

@@ -1,31 +1,11 @@
 //! Direct writes through a real mount.
 
-use crate::{CommitPace, FileSystem, FuseServer};
+use crate::test_mount::with_a_mount;
 use rustix::fs::OFlags;
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
-use std::sync::Arc;
-use std::time::Duration;
-use tallyguard_sdk::Volume;
-use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
-
-/// Runs `test` on the path of an empty file. Nothing is committed unless somebody waits for it.
-fn with_a_mount(test: impl FnOnce(&Path, &FileSystem, &Volume)) {
-    let volume = MemoryMesh::new(1).open("files", &MemoryDisk::default()).unwrap();
-    let pace = CommitPace { interval: Duration::from_secs(3600), ..CommitPace::default() };
-    let files = Arc::new(FileSystem::open(volume.pipelined().clone(), pace).unwrap());
-    let folder = tempfile::tempdir().unwrap();
-    let _mounted = match FuseServer::new(files.clone(), 0, Box::new(|_, _| Ok(None)))
-        .mount(folder.path())
-    {
-        Ok(session) => session.spawn().unwrap(),
-        Err(why) => return writeln!(std::io::stderr(), "SKIPPED: cannot mount: {why}").unwrap(),
-    };
-    File::create(folder.path().join("log")).unwrap();
-    test(&folder.path().join("log"), &files, volume.pipelined());
-}
 
 fn appender(path: &Path, flags: OFlags) -> File {
     File::options().append(true).custom_flags(flags.bits().cast_signed()).open(path).unwrap()

@@ -1,0 +1,73 @@
+//! Listings of many pages.
+
+use super::{Listing, NAMES_IN_A_PAGE};
+use crate::test_mount::with_a_mount;
+use crate::{CommitPace, FileOwner, FileSystem, InodeKind, NewFile, ROOT};
+use std::collections::BTreeSet;
+use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
+
+const NAMES: usize = 4 * NAMES_IN_A_PAGE + 7;
+
+/// Every other name is in the volume, and the rest may be only staged.
+fn fill(files: &FileSystem) -> BTreeSet<Vec<u8>> {
+    let (kind, owner) = (InodeKind::File, FileOwner::default());
+    let new = NewFile { kind, permissions: 0o600, owner, contents: &[] };
+    let names = Vec::from_iter((0..NAMES).map(|it| it.to_string().into_bytes()));
+    for first in [0, 1] {
+        files.acks().wait().unwrap();
+        for name in names[first..].iter().step_by(2) {
+            files.make((ROOT, name), new).unwrap();
+        }
+    }
+    names.into_iter().collect()
+}
+
+fn large_directory() -> (FileSystem, BTreeSet<Vec<u8>>) {
+    let volume = MemoryMesh::new(1).open("files", &MemoryDisk::default()).unwrap();
+    let files = FileSystem::open(volume.pipelined().clone(), CommitPace::default()).unwrap();
+    let names = fill(&files);
+    (files, names)
+}
+
+/// It takes a few names at a time, as the kernel does.
+fn read_from(listing: &mut Listing, files: &FileSystem, mut offset: u64) -> Vec<(u64, Vec<u8>)> {
+    let mut read = Vec::new();
+    while let names @ [_, ..] = listing.after(files, offset).unwrap() {
+        assert!(names.len() <= NAMES_IN_A_PAGE + 2, "it holds more than a page");
+        read.extend(names.iter().take(100).map(|(next, it)| (*next, it.name.clone())));
+        offset = read.last().unwrap().0;
+    }
+    read
+}
+
+#[test]
+fn a_listing_holds_one_page_and_gives_each_name_once() {
+    let (files, mut names) = large_directory();
+    names.extend([".", ".."].map(Vec::from));
+    let read = read_from(&mut Listing::of(ROOT), &files, 0);
+    assert_eq!(read.len(), names.len());
+    assert_eq!(BTreeSet::from_iter(read.iter().map(|it| it.1.clone())), names);
+    // An offset also holds on another handle, while nothing changes.
+    assert_eq!(read_from(&mut Listing::of(ROOT), &files, read[1500].0), read[1501..]);
+}
+
+/// As with `telldir` and `seekdir`.
+#[test]
+fn an_offset_keeps_its_place_though_the_names_up_to_it_are_removed() {
+    let ((files, _), mut listing) = (large_directory(), Listing::of(ROOT));
+    let read = read_from(&mut listing, &files, 0);
+    let (removed, kept) = read[2..].split_at(700);
+    removed.iter().for_each(|(_, name)| files.remove_file((ROOT, name)).unwrap());
+    assert_eq!(read_from(&mut listing, &files, removed[699].0), kept);
+    assert_eq!(read_from(&mut listing, &files, 0).len(), 2 + kept.len());
+}
+
+#[test]
+fn a_program_that_removes_each_name_as_it_reads_it_misses_none() {
+    with_a_mount(|log, files, _| {
+        fill(files);
+        let listing = std::fs::read_dir(log.parent().unwrap()).unwrap();
+        let removed = listing.map(|it| std::fs::remove_file(it.unwrap().path()).unwrap()).count();
+        assert_eq!((removed, files.list(ROOT).unwrap().len()), (NAMES + 1, 0));
+    });
+}
