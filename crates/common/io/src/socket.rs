@@ -52,6 +52,11 @@ impl Socket {
         self.writable |= event.is_writable() || self.hung_up;
     }
 
+    /// Has the next read and flush ask the kernel, for a caller that takes no events.
+    pub fn assume_ready(&mut self) {
+        (self.readable, self.writable) = (true, true);
+    }
+
     pub fn is_readable(&self) -> bool {
         self.readable
     }

@@ -13,8 +13,8 @@ enum Bug {
     SilenceIsProof,
     OwnerNeverDefends,
     OwnerCountsOnlyLostHomes,
-    /// Spares have stood in since they lost their links to the owner, and get the head from other holders.
-    StandInsAreUnknown,
+    /// It takes a spare that it cannot reach for empty, though that may have stood in since.
+    OwnerIgnoresUnknownStandIns,
     ClaimWithoutTwoReceipts,
     BeatWithoutTwoHolders,
     /// The standbys are of release 0.7, which counts most of the group, or all of it outside one zone.
@@ -61,10 +61,10 @@ impl World {
         }
     }
 
-    /// Whether it writes each second, so that the head moves during any trial.
+    /// Whether it sends a pulse each second, so that the head moves during any trial.
     fn defends(&self, owner: usize) -> bool {
         let counted = if self.has(OwnerCountsOnlyLostHomes) { 7 } else { self.group };
-        let known = if self.has(StandInsAreUnknown) { 7 } else { self.holders };
+        let known = if self.has(OwnerIgnoresUnknownStandIns) { 7 } else { self.group };
         self.can_write(owner)
             && known & !self.reach[owner] != 0
             && zones(counted & !self.reach[owner]) >= 2
@@ -129,15 +129,14 @@ fn no_well_owner_is_deposed_and_no_volume_is_stuck() {
 }
 
 #[test]
-#[should_panic = "deposed"]
-fn known_issue_two_spares_that_stand_in_unknown_to_an_idle_owner_do_not_depose_it() {
-    assert_eq!(count(6, Some(StandInsAreUnknown)), Broken::default());
-}
-
-#[test]
 fn each_rule_is_needed() {
-    for bug in [OneStoresWordIsEnough, SilenceIsProof, OwnerNeverDefends, OwnerCountsOnlyLostHomes]
-    {
+    for bug in [
+        OneStoresWordIsEnough,
+        SilenceIsProof,
+        OwnerNeverDefends,
+        OwnerCountsOnlyLostHomes,
+        OwnerIgnoresUnknownStandIns,
+    ] {
         assert!(count(6, Some(bug)).deposed > 0, "{bug:?} must depose a well owner");
     }
     for bug in [ClaimWithoutTwoReceipts, BeatWithoutTwoHolders] {

@@ -91,7 +91,9 @@ impl CopiesWorld {
     pub fn send_request(&mut self, id: usize, frame: Vec<u8>) {
         let (request, reply_to) = self.mesh.sessions.open_request(&frame).expect("it is genuine");
         self.mesh.readings += u64::from(request.command == Command::Head);
-        if let Command::Advance { digest, .. } = request.command {
+        if let Command::Advance { counter, digest } = request.command
+            && counter == tallyguard_layout::counter_of(digest)
+        {
             self.mesh.advances.push(digest);
         }
         self.cross(id, move |world| {

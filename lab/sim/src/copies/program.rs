@@ -176,7 +176,7 @@ impl CopiesWorld {
                 self.programs[id].is_logging &= lane != Lane::Main;
                 self.cores(id).instance.disk_done(lane, result);
             }
-            CopiesOutput::Word(StoresWord::KeepWriting) if self.is_old(id) => {}
+            CopiesOutput::Word(StoresWord::ShowLife) if self.is_old(id) => {}
             CopiesOutput::Word(word) => {
                 log!(self, "program {id} hears {word:?}");
                 self.cores(id).instance.hear_stores(word);

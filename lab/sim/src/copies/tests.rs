@@ -3,6 +3,7 @@
 mod groups;
 mod known_issues;
 mod lost_writes;
+mod pulses;
 mod renewals;
 mod spares;
 mod takeovers;

@@ -127,7 +127,7 @@ impl CopiesCore {
             (News::Acked(digest), role) => {
                 links.acked = Some(digest);
                 if let LaunchRole::Owning(presence) = role {
-                    presence.note_ack(links);
+                    presence.note_ack();
                 }
             }
             (News::StandsBy { epoch }, LaunchRole::Booting(boot)) => {
@@ -260,9 +260,6 @@ impl CopiesCore {
         }
         if let (LaunchRole::Owning(presence), LinkUse::Main) = (&mut self.role, link.purpose) {
             presence.stand_ins.hear(store, &message, self.space.used(), links);
-            if let FromStore::Keeps { is_holder } = message {
-                presence.note_keeps(store, is_holder);
-            }
         }
         match &mut self.role {
             LaunchRole::Booting(boot) => {
@@ -324,18 +321,6 @@ impl CopiesCore {
         self.drive();
     }
 
-    /// Sends an owner's beat, and lets no time pass.
-    pub(super) fn beat(&mut self) {
-        if let LaunchRole::Owning(presence) = &self.role {
-            presence.beat(&mut self.links);
-        }
-    }
-
-    /// Whether a store's silence would count against its link.
-    pub(super) fn awaits_stores(&self) -> bool {
-        !self.appends.awaited_links(&self.links).is_empty()
-    }
-
     /// Lets one [`BEAT_INTERVAL`](super::BEAT_INTERVAL) pass.
     pub fn tick(&mut self) {
         let links = &mut self.links;
@@ -356,7 +341,7 @@ impl CopiesCore {
             LaunchRole::Owning(presence) => {
                 presence.tick(links);
                 presence.stand_ins.tick(self.space.used(), links);
-                let deaf = presence.silences.tick(self.appends.awaited_links(links), links);
+                let deaf = presence.find_deaf_links(self.appends.awaited_links(links), links);
                 deaf.into_iter().for_each(|link| self.hang_up(link));
             }
             LaunchRole::Ended => return,

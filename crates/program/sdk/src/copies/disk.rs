@@ -76,8 +76,6 @@ struct CopiesState {
     due: VecDeque<DueToVolume>,
     /// Some thread is telling it. Each answer can bring the next operation, so that must be a loop.
     is_telling: bool,
-    /// Something was due or awaited at the last beat, and no other thread has got any further since.
-    is_held_up: bool,
 }
 
 enum DueToVolume {
@@ -103,7 +101,6 @@ impl CopiesDisk {
             readers: BTreeMap::new(),
             due: VecDeque::new(),
             is_telling: false,
-            is_held_up: false,
         });
         let (network, timeout) = (Box::new(network), options.timeout);
         Ok(Self(Arc::new(SharedCopies { state, network, volume: OnceLock::new(), timeout })))
@@ -165,29 +162,25 @@ impl SharedCopies {
                 }
             }
             state = self.lock();
-            state.is_held_up = false;
         }
-        (state.is_telling, state.is_held_up) = (false, false);
+        state.is_telling = false;
     }
 
-    /// While the volume is held up, so is the thread that reads the stores' answers. Their silence then says nothing.
-    fn beat(&self) -> bool {
+    /// Like [`Self::step`], but it tells the volume nothing. Returns whether anything is left for that.
+    fn step_alone(&self, input: impl FnOnce(&mut CopiesCore)) -> bool {
         let state = &mut *self.lock();
-        if state.is_held_up {
-            state.core.beat();
-        } else {
-            state.core.tick();
-        }
+        input(&mut state.core);
         self.carry_out(state);
-        state.is_held_up = state.is_telling || !state.due.is_empty() || state.core.awaits_stores();
-        state.is_held_up
+        !state.due.is_empty()
     }
 }
 
 impl Disk for CopiesDisk {
     fn attach(&self, volume: Inbox) {
         self.0.volume.get_or_init(|| volume);
-        self.0.step(|_| self.0.network.start(StoreInbox(Arc::downgrade(&self.0))));
+        self.0.step(|_| {
+            self.0.network.start(StoreInbox { shared: Arc::downgrade(&self.0), puts_off: false })
+        });
     }
 
     fn submit(&self, op: DiskOp, done: Completion) {
@@ -298,13 +291,24 @@ impl Drop for CopiesDisk {
 /// the volume alive, and ignores whatever concerns a link that has ended.
 #[derive(Clone)]
 #[cfg_attr(test, derive(Default))]
-pub struct StoreInbox(Weak<SharedCopies>);
+pub struct StoreInbox {
+    shared: Weak<SharedCopies>,
+    puts_off: bool,
+}
 
 impl StoreInbox {
     fn step(&self, input: impl FnOnce(&mut CopiesCore)) {
-        if let Some(shared) = self.0.upgrade() {
-            shared.step(|state| input(&mut state.core));
+        match self.shared.upgrade() {
+            Some(shared) if self.puts_off => _ = shared.step_alone(input),
+            Some(shared) => shared.step(|state| input(&mut state.core)),
+            None => {}
         }
+    }
+
+    /// An inbox that never waits for the volume, since it leaves the volume's steps to this one's [`Self::catch_up`].
+    #[must_use]
+    pub fn without_waiting(&self) -> Self {
+        Self { shared: self.shared.clone(), puts_off: true }
     }
 
     /// The store at the far end has been attested.
@@ -330,12 +334,19 @@ impl StoreInbox {
 
     /// Like [`Self::tick`], but it never waits for the volume. If it returns true, have the thread that reads the
     /// main links call [`Self::catch_up`].
+    ///
+    /// While that thread may be waiting, this first calls `read`, which must deliver what has come on those links
+    /// to the inbox that it is given. Otherwise no restarted store would be dialled, and sound ones would seem silent.
     #[must_use]
-    pub fn beat(&self) -> bool {
-        self.0.upgrade().is_some_and(|shared| shared.beat())
+    pub fn beat(&self, read: impl FnOnce(&Self)) -> bool {
+        let Some(shared) = self.shared.upgrade() else { return false };
+        if shared.volume.get().is_some_and(Inbox::is_held) {
+            read(&self.without_waiting());
+        }
+        shared.step_alone(CopiesCore::tick)
     }
 
-    /// Tells the volume what [`Self::beat`] has left for it.
+    /// Tells the volume what has been left for it.
     pub fn catch_up(&self) {
         self.step(|_| {});
     }

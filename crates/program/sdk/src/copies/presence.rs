@@ -1,16 +1,16 @@
 //! What an owner tells its group of itself: that it has claimed, and that it lives.
 //!
 //! Beats go only to the stores whose word a standby may count. An owner that a standby may take for dead keeps its
-//! place by writing, as [the rule for takeovers](super::takeover_rule) says.
+//! place by pulses, as [the rule for takeovers](super::takeover_rule) says.
 
-use super::links::{CopiesOutput, GroupLinks, StoreSet};
+use super::links::{CopiesOutput, GroupLinks, LinkUse, StoreLinkId, StoreSet};
 use super::pings::LinkSilences;
 use super::stand_ins::SpareCalls;
 use crate::instance::StoresWord;
 use tallyguard_copies::ToStore;
 use tallyguard_protocol::planted::Bug;
 
-/// Between the writes of an owner that may be on trial. After a whole second it would also write the proof of each ack.
+/// Between the pulses of an owner that may be on trial. The shortest trial has room for one.
 const DEFENCE_TICKS: u8 = 3;
 /// An idle owner reads its head this often, and so learns of a revocation, a retirement or a move.
 const READING_TICKS: u8 = 80;
@@ -22,10 +22,6 @@ pub(super) struct OwnerPresence {
     pub silences: LinkSilences,
     /// A standby watches each, or it would not have missed the owner.
     watched: StoreSet,
-    /// Each has stood in, and has not said since that it keeps no copy.
-    stood_in: StoreSet,
-    /// A store that is out of reach may have the head, though it is not known to hold the volume.
-    may_have_spread: bool,
     /// Both count from the last ack too.
     ticks_since_defence: u8,
     ticks_since_reading: u8,
@@ -39,15 +35,12 @@ impl OwnerPresence {
             stand_ins: SpareCalls::new(),
             silences: LinkSilences::default(),
             watched: StoreSet::default(),
-            stood_in: StoreSet::default(),
-            may_have_spread: true,
             ticks_since_defence: 0,
             ticks_since_reading: 0,
         }
     }
 
-    pub fn note_ack(&mut self, links: &GroupLinks) {
-        self.may_have_spread = self.misses_a_holder(links);
+    pub fn note_ack(&mut self) {
         (self.ticks_since_defence, self.ticks_since_reading) = (0, 0);
     }
 
@@ -65,29 +58,37 @@ impl OwnerPresence {
         links.all().without(links.those(|it| !it.is_holder).without(self.watched))
     }
 
-    pub fn note_keeps(&mut self, store: u8, is_holder: bool) {
-        self.stood_in.set(store, is_holder);
+    /// Stores in two zones that it cannot reach may be a standby's grounds. Any spare may stand in unknown to it.
+    fn may_be_on_trial(links: &GroupLinks) -> bool {
+        links.span_two_zones(links.all().without(links.linked()))
     }
 
-    fn misses_a_holder(&self, links: &GroupLinks) -> bool {
-        let empty_spares = links.those(|it| !it.is_home).without(self.stood_in);
-        !links.all().without(empty_spares).without(links.linked()).is_empty()
-    }
-
-    /// Stores in two zones that it cannot reach may be a standby's grounds, if they can have the head. A spare gets that
-    /// from a holder, so once every holder is within reach, one write leaves the others behind. No more are made, since a
-    /// recovery that loses one stops the volume.
     pub fn defend(&mut self, links: &mut GroupLinks) {
-        self.may_have_spread |= self.misses_a_holder(links);
         if self.ticks_since_defence >= DEFENCE_TICKS
-            && (self.may_have_spread || Bug::OwnerDefendsAgainstEmptySpares.is_planted())
-            && links.span_two_zones(links.all().without(links.linked()))
+            && Self::may_be_on_trial(links)
             && self.is_fit(links)
             && !Bug::OwnerNeverDefends.is_planted()
         {
             self.ticks_since_defence = 0;
-            links.outputs.push_back(CopiesOutput::Word(StoresWord::KeepWriting));
+            links.outputs.push_back(CopiesOutput::Word(StoresWord::ShowLife));
         }
+    }
+
+    /// Returns the links to hang up. A pulse asks nothing of a store, so it pings those that make it fit to send one.
+    pub fn find_deaf_links(
+        &mut self,
+        mut awaited: Vec<StoreLinkId>,
+        links: &mut GroupLinks,
+    ) -> Vec<StoreLinkId> {
+        if awaited.is_empty()
+            && Self::may_be_on_trial(links)
+            && !Bug::PulsesBesideDeafStores.is_planted()
+        {
+            awaited.extend(
+                links.linked_holders().iter().filter_map(|it| links.link(it, LinkUse::Main)),
+            );
+        }
+        self.silences.tick(awaited, links)
     }
 
     pub fn tick(&mut self, links: &mut GroupLinks) {

@@ -1,8 +1,8 @@
 //! When a standby takes a volume over.
 //!
 //! No count of stores can tell a lost zone from a well owner behind a partition. Only the cell can, which both reach.
-//! So a standby that is in doubt first holds a *trial*: it waits, and then claims the head that it read before. That
-//! claim loses to any write, and [an owner](super::presence) that may be on trial keeps writing.
+//! So a standby that is in doubt first holds a *trial*: it waits, and then claims only if the head is as it was before.
+//! [An owner](super::presence) that may be on trial keeps the head's counter moving.
 //!
 //! A standby needs receipts from stores in two zones that both miss the owner. It then waits as follows.
 //!
@@ -22,7 +22,7 @@ use crate::instance::StoresWord;
 use tallyguard_copies::{BEAT_INTERVAL, Shortfall, ToStore, Vacancy};
 use tallyguard_protocol::planted::Bug;
 
-/// An owner finds that a link is dead after 3 s of silence. Stores miss it after 1 s, so it has a second to write.
+/// An owner finds that a link is dead after 3 s of silence. Stores miss it after 1 s, so it has a second to show life.
 const TRIAL_TICKS: u32 = 13;
 /// TCP's next attempt comes within this, after a cut that was too short for the standby to notice.
 const RESEND_TICKS: u32 = 5;
@@ -243,6 +243,9 @@ impl TakeoverRule {
         let Some(trial) = self.trial.as_ref().filter(|it| !it.is_over) else { return true };
         let length = self.length_of_trial(trial.challenge, search, links);
         let is_over = length.is_some_and(|ticks| trial.ticks >= ticks);
+        if is_over && trial.challenge.incumbent == Incumbent::Owner && trial.receipts_age > 1 {
+            links.outputs.push_back(CopiesOutput::Word(StoresWord::TrialHasEnded));
+        }
         self.trial.iter_mut().for_each(|trial| trial.is_over = is_over);
         self.add_watched(search.vouchers(), links);
         is_over

@@ -149,6 +149,11 @@ impl Inbox {
         });
     }
 
+    /// Whether an input would have to wait now, as for a transaction.
+    pub(crate) fn is_held(&self) -> bool {
+        self.0.upgrade().is_some_and(|driver| driver.state.is_held())
+    }
+
     /// Says that what was sent may have been lost, as when a connection breaks.
     pub fn envelopes_lost(&self) {
         step(&self.0, |state| state.instance.envelopes_lost());

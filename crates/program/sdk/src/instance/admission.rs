@@ -222,10 +222,10 @@ impl Log {
         self.is_roomy(store, 0) || self.rule(store).rewrite_fits()
     }
 
-    /// Queues write `counter`, which `store` does not show yet.
+    /// Queues write `counter`, which `store` does not show yet. Pulses have had the counters from `first` up to it.
     pub fn push<'a>(
         &mut self,
-        counter: u64,
+        (first, counter): (u64, u64),
         entries: impl Iterator<Item = KeyChange<'a>> + Clone,
         erases: bool,
         store: &mut Store,
@@ -262,7 +262,7 @@ impl Log {
                 snapshot,
                 limit: self.budget.limit(store),
                 queued: self.layers.as_deref().map(LayerFiles::now).unwrap_or_default(),
-                ..Batch::empty(counter, counter)
+                ..Batch::empty(first, counter)
             }
         });
         batch.last = counter;

@@ -261,7 +261,7 @@ impl BareInstance {
             number: self.calls,
             seat: 0,
             kind,
-            counter: self.ownership.awaited(),
+            counter: self.ownership.taken,
             serial: self.channel.next_serial(),
             deadline: self.ticks.saturating_add(self.timeout_ticks),
         })

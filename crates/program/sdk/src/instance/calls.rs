@@ -106,7 +106,7 @@ impl Instance {
 
     /// Whether a read would be taken now, and would see what the call with this ticket saw.
     pub(crate) fn is_unchanged_since(&self, ticket: &Ticket) -> bool {
-        self.bare.check_serving().is_ok() && self.bare.ownership.awaited() == ticket.counter
+        self.bare.check_serving().is_ok() && self.bare.ownership.taken == ticket.counter
     }
 
     /// What it shows may be stale or unacked.

@@ -7,6 +7,7 @@
 //! | `Asking` with `Head` | The record | `Heard`, or `Verified` if a verification lacked only this answer |
 //! | `Heard` | The check to begin | `Checking` |
 //! | `Checking` | The check of the storage against the head | `Asking` with `Claim`, or `Verified` for a verification. A refusal starts again. |
+//! | `Asking` with `Head`, after a trial | The record | `Asking` with `Claim` if that is unchanged, and otherwise it starts again. |
 //! | `Asking` with `Claim` | The record | The boot ends if this launch is the owner, and otherwise starts again. |
 //! | `Asking` with `Fence` | The record | `Heard`, or `Asking` with `Head` if a rival has claimed |
 //! | `Resting` | Its ticks to pass, or a promotion | `Asking` with `Head` |
@@ -25,6 +26,7 @@ use super::{Launch, Outputs, Purpose};
 use crate::disk::{ContestedHead, News};
 use crate::{Code, Error, Stall, StandbyState, TICK};
 use tallyguard_layout::Witness;
+use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::{Command, Record};
 
 /// How often a boot starts again because another instance changed the volume under it.
@@ -37,6 +39,8 @@ enum ClaimStage {
     Asking {
         command: Command,
         since: Option<u64>,
+        /// A claim names no counter, and so would win against the owner's pulses.
+        ends_a_trial: bool,
     },
     Heard,
     Resting {
@@ -82,6 +86,8 @@ pub(crate) struct Claimant {
     provisional: Option<Record>,
     /// A recovery has replaced the cell that gave the head, so no claim may rest on its check.
     is_outdated: bool,
+    /// This check has waited for a trial of the head's owner.
+    has_held_a_trial: bool,
     /// The head that the stores were last found to lack.
     lacked: Option<Record>,
     /// The epoch at which it has become dormant, until the disk has been told.
@@ -95,7 +101,7 @@ impl Claimant {
         Self {
             purpose,
             has_copies,
-            stage: ClaimStage::Asking { command: Command::Head, since: None },
+            stage: ClaimStage::Asking { command: Command::Head, since: None, ends_a_trial: false },
             head: Record::UNBORN,
             witness: Witness::default(),
             takeover: Takeover::new(has_copies.then_some(FenceGrounds::Receipts)),
@@ -116,6 +122,7 @@ impl Claimant {
             provisional: None,
             lacked: None,
             is_outdated: false,
+            has_held_a_trial: false,
             untold_dormancy: None,
             told_challenge: None,
         }
@@ -162,7 +169,7 @@ impl Claimant {
     /// Gives each new head once. Answer with [`Self::note_listing`], and then [`Self::judge`].
     pub fn begin_check(&mut self) -> Option<Record> {
         self.has_new_head().then(|| {
-            self.stage = ClaimStage::Checking;
+            (self.stage, self.has_held_a_trial) = (ClaimStage::Checking, false);
             self.head
         })
     }
@@ -261,7 +268,7 @@ impl Claimant {
     }
 
     fn ask(&mut self, command: Command) {
-        self.stage = ClaimStage::Asking { command, since: None };
+        self.stage = ClaimStage::Asking { command, since: None, ends_a_trial: false };
     }
 
     /// Fails with the last attempt's refusal if the storage lists the same files as it did then.
@@ -317,7 +324,16 @@ impl Claimant {
         self.start_again(None)
     }
 
+    pub(super) fn note_trial(&mut self) {
+        self.has_held_a_trial = !Bug::StandbyIgnoresPulses.is_planted();
+    }
+
     pub fn claim(&mut self) {
+        if std::mem::take(&mut self.has_held_a_trial) && !self.is_outdated && !self.may_fence() {
+            self.stage =
+                ClaimStage::Asking { command: Command::Head, since: None, ends_a_trial: true };
+            return;
+        }
         let Record { epoch, digest, .. } = self.head;
         self.ask(if self.is_outdated { Command::Head } else { Command::Claim { epoch, digest } });
     }
@@ -333,7 +349,7 @@ impl Claimant {
     }
 
     pub(super) fn send(&mut self, channel: &mut MeshChannel, out: &mut Outputs) {
-        if let ClaimStage::Asking { command, since } = &mut self.stage {
+        if let ClaimStage::Asking { command, since, .. } = &mut self.stage {
             let is_news = *since.get_or_insert(channel.next_serial()) == channel.next_serial();
             channel.ask(*command, is_news, out);
         }
@@ -379,8 +395,12 @@ impl Claimant {
         heard: Heard,
         channel: &MeshChannel,
     ) -> Result<Option<Record>, Error> {
-        let command = match self.stage {
-            ClaimStage::Asking { command, since: Some(since) } if heard.serial >= since => command,
+        let (command, ends_a_trial) = match self.stage {
+            ClaimStage::Asking { command, since: Some(since), ends_a_trial }
+                if heard.serial >= since =>
+            {
+                (command, ends_a_trial)
+            }
             _ => return Ok(None),
         };
         let record = heard.record?;
@@ -392,6 +412,10 @@ impl Claimant {
         if matches!(command, Command::Fence { .. }) && record.owner.is_some() {
             // A rival has claimed first. Its acked writes need not be in the answer to a fence.
             self.ask(Command::Head);
+        } else if ends_a_trial && record == self.head && self.may_take() {
+            self.claim();
+        } else if ends_a_trial {
+            self.start_again(None)?;
         } else if !matches!(command, Command::Claim { .. }) {
             self.take_head(record, channel)?;
         } else if !channel.owns(&record) {

@@ -106,8 +106,7 @@ impl Healing {
                 return false;
             }
             // A write that waits can lend its counter, but one advance covers no more than a window.
-            self.counter =
-                ownership.taken.clamp(ownership.mesh_counter() + 1, ownership.window_end());
+            self.counter = ownership.taken.clamp(ownership.least_advance(), ownership.window_end());
             log.start_afresh(self.counter, ownership.taken, store);
             ownership.note_sealed(ownership.taken);
             self.stage = HealingStage::Writing;

@@ -62,6 +62,7 @@ pub(super) struct Log {
     group: Option<GroupId>,
     /// The head names another group, or none. Until a record names ours, dropped hosts can still get writes acked.
     pub owes_group: bool,
+    /// The counter of the last claim, or of a later pulse that stands in for it.
     epoch: u64,
     pub backlog: VecDeque<Batch>,
     pub backlog_bytes: usize,
@@ -211,13 +212,17 @@ impl Log {
     /// Returns whether the state in memory rests on none of those.
     pub fn begin_epoch(&mut self, ownership: &Ownership, is_idle: bool, store: &mut Store) -> bool {
         self.epoch = ownership.epoch();
-        if let Some(writer) = self.writer.take_if(|_| is_idle) {
-            self.listed.push(writer.listed(self.tip));
-        }
         if is_idle {
-            self.end_before_the_proofs();
+            self.count_on_from(self.epoch);
         }
         self.layers.as_mut().is_none_or(|layers| layers.begin_epoch(ownership.acked(), store))
+    }
+
+    /// The mesh has reached `counter` with no write, so the next one starts a log. The log must be idle.
+    pub fn count_on_from(&mut self, counter: u64) {
+        self.epoch = counter;
+        self.listed.extend(self.writer.take().map(|writer| writer.listed(self.tip)));
+        self.end_before_the_proofs();
     }
 
     /// Whether an earlier launch has left files that go before the next record, and so may make room.

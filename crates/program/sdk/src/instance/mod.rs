@@ -10,6 +10,7 @@ mod channel;
 mod claimant;
 mod owner_checks;
 mod ownership;
+mod pulses;
 mod renewal;
 mod short_log;
 mod standby;

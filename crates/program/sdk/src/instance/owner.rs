@@ -21,8 +21,6 @@ pub(super) struct ServingStore {
     pub store: Store,
     pub log: Log,
     pub healing: Option<Healing>,
-    /// It is to move its head, with an empty write unless another is under way.
-    pub must_show_life: bool,
     has_copies: bool,
     /// It has the main lane while it lasts.
     rivals: Option<RivalSearch>,
@@ -38,14 +36,7 @@ impl ServingStore {
             bare.ownership.put_off_the_proof();
         }
         let has_copies = boot.group.is_some();
-        Self {
-            log,
-            store: boot.loaded.store,
-            healing: None,
-            must_show_life: false,
-            has_copies,
-            rivals: None,
-        }
+        Self { log, store: boot.loaded.store, healing: None, has_copies, rivals: None }
     }
 
     /// Applies a transaction's writes. Returns whether there were any.
@@ -58,23 +49,32 @@ impl ServingStore {
     }
 
     pub fn commit_one(&mut self, change: KeyChange, bare: &mut BareInstance) {
-        let counter = self.take_counter(bare);
-        self.log.push(counter, std::iter::once(change), false, &mut self.store);
+        let counters = self.take_counter(bare);
+        self.log.push(counters, std::iter::once(change), false, &mut self.store);
         self.store.apply(change);
     }
 
     fn write(&mut self, changes: Changes, bare: &mut BareInstance) {
-        let counter = self.take_counter(bare);
-        self.log.push(counter, changes.entries(), changes.erases, &mut self.store);
+        let counters = self.take_counter(bare);
+        self.log.push(counters, changes.entries(), changes.erases, &mut self.store);
         changes.apply_to(&mut self.store);
     }
 
     /// A healing's own counter is not taken until its advance, and a proof's never, so that no read waits for them.
-    fn take_counter(&self, bare: &mut BareInstance) -> u64 {
+    /// It also returns where the write's record starts, which is before any pulses, since a log's name must prove none.
+    fn take_counter(&self, bare: &mut BareInstance) -> (u64, u64) {
         let reserved = self.healing.as_ref().map_or(0, |healing| healing.counter);
-        bare.ownership.taken =
-            bare.ownership.taken.max(reserved).max(counter_of(self.log.tip())) + 1;
-        bare.ownership.taken
+        let first = bare.ownership.taken.max(reserved).max(counter_of(self.log.tip())) + 1;
+        let counter = first.max(bare.ownership.least_free());
+        bare.ownership.taken = counter;
+        (if Bug::LogProvesAPulse.is_planted() { counter } else { first }, counter)
+    }
+
+    /// Sends [a pulse](super::pulses), unless other work is to move the head.
+    pub fn show_life(&self, bare: &mut BareInstance) {
+        if self.healing.is_none() && bare.renewal.is_none() && bare.ownership.pulse() {
+            bare.ask_who_owns();
+        }
     }
 
     pub fn check_files(&mut self, bare: &mut BareInstance) {
@@ -143,18 +143,9 @@ impl ServingStore {
             bare.ownership.taken = counter;
         }
         self.log.drive(&bare.ownership, &mut self.store, &mut bare.outputs);
-        let shows_life = std::mem::take(&mut self.must_show_life)
-            && bare.ownership.course == Course::Serve
-            && bare.ownership.acked() >= bare.ownership.taken
-            && self.log.rule(&self.store).rewrite_fits();
-        let is_wanted = self.log.wants_a_record(&self.store, &bare.ownership);
-        if shows_life || is_wanted {
+        if self.log.wants_a_record(&self.store, &bare.ownership) {
             self.write(Changes::default(), bare);
-            if is_wanted {
-                bare.demand_confirmation();
-            } else {
-                bare.ownership.sign_of_life = bare.ownership.taken;
-            }
+            bare.demand_confirmation();
             self.log.drive(&bare.ownership, &mut self.store, &mut bare.outputs);
         }
         let ownership = &mut bare.ownership;
@@ -173,9 +164,14 @@ impl ServingStore {
         {
             self.log.close(&mut bare.outputs);
         }
-        // Nothing that was acked rests on a proof or a sign of life, so stores that are away must not fail a close.
-        let can_be_left = self.log.is_proving() || ownership.awaited() < ownership.taken;
-        self.log.is_idle() || self.has_copies && can_be_left && ownership.has_waited_for_proof()
+        if self.log.is_idle()
+            && let Some(base) = ownership.skip_old_pulses()
+        {
+            self.log.count_on_from(base);
+        }
+        // Nothing that was acked rests on a proof, so stores that are away must not fail a close.
+        self.log.is_idle()
+            || self.has_copies && self.log.is_proving() && ownership.has_waited_for_proof()
     }
 
     /// No record of the old epoch can be acked any more. So unless the head has all that was done, the state is
@@ -258,8 +254,6 @@ impl ServingStore {
                 // No call may be waiting, to have the advance sent.
                 if self.healing.is_some() {
                     bare.demand_confirmation();
-                } else if bare.ownership.taken == bare.ownership.sign_of_life {
-                    bare.ask_who_owns();
                 }
             }
             Ok(_) => {}

@@ -2,6 +2,7 @@
 
 use super::Outputs;
 use super::channel::{Heard, MeshChannel};
+use super::pulses::Pulses;
 use super::ticket::Watermarks;
 use crate::disk::ROOM_PATIENCE;
 use crate::format::chain::counter_of;
@@ -50,8 +51,7 @@ pub(crate) struct Ownership {
     pub(super) course: Course,
     /// The counter of the last write that was taken.
     pub taken: u64,
-    /// The counter of the last empty write that only shows standbys that it lives.
-    pub(super) sign_of_life: u64,
+    pulses: Pulses,
     /// Somebody waits to hear of this instance's end.
     pub is_watched: bool,
     /// The cell of the last handshake came from a recovery.
@@ -184,12 +184,33 @@ impl Ownership {
         self.watermarks.acked
     }
 
-    /// The last write that a call has to wait for. A sign of life changes nothing, so no call waits for its stores.
-    pub(super) fn awaited(&self) -> u64 {
-        let is_spared = self.taken == self.sign_of_life
-            && self.synced.is_empty()
-            && !Bug::ReadWaitsForASignOfLife.is_planted();
-        if is_spared { self.acked() } else { self.taken }
+    /// No write may have a counter below this one.
+    pub(super) fn least_free(&self) -> u64 {
+        let pulse = if Bug::WriteTakesAPulsesCounter.is_planted() { 0 } else { self.pulses.last };
+        self.taken.max(pulse) + 1
+    }
+
+    /// The lowest counter that is sure to move the head.
+    pub(super) fn least_advance(&self) -> u64 {
+        self.mesh_counter().max(self.pulses.last) + 1
+    }
+
+    /// Has the next request carry a pulse. A write that waits must move the head itself, or its owner may be replaced.
+    pub(super) fn pulse(&mut self) -> bool {
+        let is_at_rest = self.acked() >= self.taken || Bug::PulseHidesAStuckWrite.is_planted();
+        let may_pulse = is_at_rest && self.course == Course::Serve && !self.has_failed();
+        if may_pulse {
+            self.pulses.begin(self.mesh_counter());
+        }
+        may_pulse
+    }
+
+    /// Returns the counter that it now takes for its last ack, if pulses have left that far behind. The storage must be idle.
+    pub(super) fn skip_old_pulses(&mut self) -> Option<u64> {
+        let is_at_rest = self.acked() >= self.taken && self.wants_proof();
+        let base = self.pulses.new_base(self.mesh_counter()).filter(|_| is_at_rest)?;
+        (self.watermarks.acked, self.taken, self.advanced) = (base, base, base);
+        Some(base)
     }
 
     /// A claim jumps over one window, so a counter past this one could label two states.
@@ -232,7 +253,7 @@ impl Ownership {
 
     /// Whether every call that was taken has its answer.
     pub(super) fn is_settled(&self) -> bool {
-        self.demanded.is_none_or(|serial| self.watermarks.cover(self.awaited(), serial))
+        self.demanded.is_none_or(|serial| self.watermarks.cover(self.taken, serial))
     }
 
     pub(super) fn has_failed(&self) -> bool {
@@ -260,7 +281,7 @@ impl Ownership {
         self.busy_ticks -= u8::from(self.counts_to_idle());
         let is_ending = self.course != Course::Serve && self.is_settled();
         // Stores that are away prompt a question to the mesh each second, which must not restart the count.
-        let counted = if self.acked() < self.awaited() { 0 } else { self.settled_ticks };
+        let counted = if self.acked() < self.taken { 0 } else { self.settled_ticks };
         self.settled_ticks = counted.saturating_add(is_ending.into());
         if let Some(failure) = self.failure.as_mut().filter(|it| it.unconfirmed.is_none()) {
             failure.ticks_left = failure.ticks_left.saturating_sub(1);
@@ -319,9 +340,12 @@ impl Ownership {
                 let counter = counter_of(digest);
                 (Command::Advance { counter, digest }, counter)
             }
-            None => (Command::Head, self.advanced),
+            None => match self.pulses.unheard(self.mesh_counter()).zip(self.head) {
+                Some((counter, digest)) => (Command::Advance { counter, digest }, self.advanced),
+                None => (Command::Head, self.advanced),
+            },
         };
-        let only_reads_wait = counter == self.awaited() && channel.next_serial() <= demanded;
+        let only_reads_wait = counter == self.taken && channel.next_serial() <= demanded;
         let healing_waits = Some(channel.next_serial()) <= self.inquiry;
         if channel.ask(command, counter > self.advanced || only_reads_wait || healing_waits, out) {
             self.advanced = counter;
@@ -350,7 +374,8 @@ impl Ownership {
             return Err(if is_recovered { Error::Recovered } else { Error::Fenced });
         }
         self.moves = record.moves;
-        if record.counter > self.mesh_counter() {
+        let is_a_pulse = Some(record.digest) == self.head && self.pulses.hear(record.counter);
+        if record.counter > self.mesh_counter() && !is_a_pulse {
             if counter_of(record.digest) != record.counter || !self.synced.contains(&record.digest)
             {
                 return Err(Refusal::Forked

@@ -99,7 +99,7 @@ impl Renewal {
                 match is_that_claim {
                     // A cell below level 8 forgets the generation that a volume has come from. The claim then
                     // jumps only one window, and the calls that wait may have counters past it.
-                    true if record.epoch <= ownership.taken => Err(Error::Recovered),
+                    true if record.epoch < ownership.least_free() => Err(Error::Recovered),
                     true => Ok(Some(record)),
                     false => Err(Error::launch_reused()),
                 }

@@ -1,5 +1,5 @@
-//! What an instance with copies does at its stores' word. That can prompt a request to the mesh or an empty
-//! write, or end a launch that has not claimed, but never change a key.
+//! What an instance with copies does at its stores' word. That can prompt a request to the mesh,
+//! or end a launch that has not claimed, but never change a key.
 
 use super::group::group_is_replaced;
 use super::healing::Healing;
@@ -20,7 +20,9 @@ pub enum StoresWord {
     /// Stores are still taking a long append, so its time does not count against a rewrite.
     Taking,
     /// A standby may take this owner for dead unless its head moves.
-    KeepWriting,
+    ShowLife,
+    /// A standby has held a trial, in which the owner may have shown life.
+    TrialHasEnded,
     /// The volume may have a new owner or be destroyed, or the mesh may have begun to answer again.
     AskTheMesh,
     /// Stores in two zones say that the head names a later group than this launch's.
@@ -34,12 +36,13 @@ impl Instance {
             (StoresWord::Taking, Storage::Owning(owner)) => {
                 return owner.healing.iter_mut().for_each(Healing::note_progress);
             }
-            (StoresWord::KeepWriting, Storage::Owning(owner)) => owner.must_show_life = true,
+            (StoresWord::ShowLife, Storage::Owning(owner)) => owner.show_life(&mut self.bare),
             _ => {}
         }
         self.with_bare(|bare| match (word, bare.claimant()) {
             (StoresWord::Vacant { epoch }, Some(claimant)) => claimant.note_vacancy(Some(epoch)),
             (StoresWord::Occupied, Some(claimant)) => claimant.note_vacancy(None),
+            (StoresWord::TrialHasEnded, Some(claimant)) => claimant.note_trial(),
             (StoresWord::Fetching, Some(claimant)) => claimant.note_progress(),
             (StoresWord::AskTheMesh, Some(claimant)) => claimant.look_if_dormant(),
             (StoresWord::AskTheMesh, None) => {

@@ -30,7 +30,7 @@ pub(super) struct StoreSockets {
     slots: [Mutex<SocketSlot>; MOST_STORES],
     /// No token is used twice, so an old socket's event never reaches a new one. The lowest are left to the poller.
     dialled: AtomicUsize,
-    /// It is held while a socket is read.
+    /// It is held from a read until its messages are delivered, so that they keep their order.
     buffer: Mutex<Box<[u8]>>,
 }
 
@@ -106,17 +106,31 @@ impl StoreSockets {
         self.slot(link.store()).open.take_if(|open| open.link == link);
     }
 
-    /// Only one thread at a time may call this, or a link's messages could change places.
+    /// It can wait for the volume, but only once it has let go of the sockets.
     pub fn serve(&self, event: &Event) {
-        let (store, Some(inbox)) = (event.token().0 % MOST_STORES, self.inbox.get()) else {
-            return;
-        };
+        if let Some(inbox) = self.inbox.get() {
+            self.deliver(event.token().0 % MOST_STORES, Some(event), &inbox.without_waiting());
+            inbox.catch_up();
+        }
+    }
+
+    /// Reads each socket, in place of a poller that is held up. The inbox must not wait for the volume.
+    pub fn serve_all(&self, inbox: &StoreInbox) {
+        (0..MOST_STORES).for_each(|store| self.deliver(store, None, inbox));
+    }
+
+    fn deliver(&self, store: usize, event: Option<&Event>, inbox: &StoreInbox) {
+        let mut buffer = self.buffer.lock().expect("no read panics");
         let mut slot = self.slot(store);
         let SocketSlot { open, complaint } = &mut *slot;
-        let Some(socket) = open.as_mut().filter(|it| it.token == event.token()) else { return };
-        socket.socket.note(event);
+        let Some(socket) = open.as_mut() else { return };
+        match event {
+            Some(event) if event.token() != socket.token => return,
+            Some(event) => socket.socket.note(event),
+            None => socket.socket.assume_ready(),
+        }
         let mut news = SocketNews::default();
-        let read = socket.read(&mut self.buffer.lock().expect("no read panics"), &mut news);
+        let read = socket.read(&mut buffer, &mut news);
         if let Err(error) = read
             && complaint.replace(error.clone()).as_ref() != Some(&error)
         {
@@ -199,5 +213,26 @@ mod tests {
             let now = sockets.slot(0).open.as_ref().unwrap().cipher.buffered();
             assert!(now <= std::mem::replace(&mut taken, now) + READ);
         }
+    }
+
+    #[test]
+    fn a_link_is_greeted_and_seen_to_end_with_no_event() {
+        let (bed, poll) = (Testbed::new(1), Poll::new().unwrap());
+        let sockets = StoreSockets::new(poll.registry().try_clone().unwrap());
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let cipher = StoreLink::visit(&bed.authority, bed.machine(0).key.public());
+        sockets.dial(StoreLinkId::FIRST, listener.local_addr().unwrap(), cipher).unwrap();
+        let (store, _) = listener.accept().unwrap();
+        sockets.serve_all(&StoreInbox::default());
+        store.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        assert_eq!(store.peek(&mut [0]).unwrap(), 1);
+
+        drop(store);
+        let has_ended = (0..60_000).any(|_| {
+            std::thread::sleep(Duration::from_millis(1));
+            sockets.serve_all(&StoreInbox::default());
+            sockets.slot(0).open.is_none()
+        });
+        assert!(has_ended);
     }
 }

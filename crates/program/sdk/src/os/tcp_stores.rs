@@ -3,7 +3,7 @@
 //! The main links share the poll of the [`TcpLink`] to the agent. So a caller that blocks sends its record,
 //! reads the receipts, sends the advance and reads the ack, and no other thread wakes. The bulk links get a
 //! thread when they are first needed, since sealing a large piece would hold up a record. The beats have
-//! one too, since the others can wait for the volume's lock.
+//! one too, since the others can wait for the volume's lock. It then reads the main links in their place.
 
 use super::store_addresses::LatestAddresses;
 use super::store_sockets::StoreSockets;
@@ -63,11 +63,12 @@ impl TcpStores {
         addresses: StoreAddresses,
     ) -> io::Result<Self> {
         let (beats, inboxes) = mpsc::channel::<StoreInbox>();
-        let ask_to_catch_up = link.stores_bell();
+        let (ask_to_catch_up, main) = (link.stores_bell(), link.share_poll()?);
+        let sockets = Arc::downgrade(&main);
         let beat = move || {
             let Ok(inbox) = inboxes.recv() else { return };
             while let Err(RecvTimeoutError::Timeout) = inboxes.recv_timeout(BEAT_INTERVAL) {
-                if inbox.beat() {
+                if inbox.beat(|inbox| sockets.upgrade().iter().for_each(|it| it.serve_all(inbox))) {
                     ask_to_catch_up();
                 }
             }
@@ -81,7 +82,7 @@ impl TcpStores {
         };
         let running = RunningStores { credentials, beats, bulk: None };
         let addresses = LatestAddresses::new(addresses);
-        Ok(Self { addresses, main: link.share_poll()?, running: Mutex::new(Some(running)) })
+        Ok(Self { addresses, main, running: Mutex::new(Some(running)) })
     }
 
     /// Takes later addresses from the launch's directory, where `tallyguard run` puts them.

@@ -1,5 +1,6 @@
 //! An owner's beats and links while a transaction holds its volume.
 
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, Mutex, OnceLock};
@@ -24,12 +25,37 @@ struct SeenAtTheStores {
     dialled: Mutex<Vec<StoreLinkId>>,
     withholds_receipts: AtomicBool,
     has_withheld_one: AtomicBool,
+    /// As in the sockets.
+    unread: Mutex<VecDeque<StoresAnswer>>,
+    reading: Mutex<()>,
+}
+
+impl SeenAtTheStores {
+    fn read(&self, inbox: &StoreInbox) {
+        let _reading = self.reading.lock().unwrap();
+        let unread = std::mem::take(&mut *self.unread.lock().unwrap());
+        unread.into_iter().for_each(|deliver| deliver(inbox));
+    }
 }
 
 type StoresAnswer = Box<dyn FnOnce(&StoreInbox) + Send>;
 
 /// Stores that give a receipt for anything. One thread delivers, as on a real network.
-struct WillingStores(Arc<SeenAtTheStores>, Sender<StoresAnswer>);
+#[derive(Clone)]
+struct WillingStores(Arc<SeenAtTheStores>, Sender<()>);
+
+impl WillingStores {
+    fn answer(&self, answer: impl FnOnce(&StoreInbox) + Send + 'static) {
+        self.0.unread.lock().unwrap().push_back(Box::new(answer));
+        _ = self.1.send(());
+    }
+
+    fn beat(&self) {
+        if self.0.inbox.wait().beat(|inbox| self.0.read(inbox)) {
+            _ = self.1.send(());
+        }
+    }
+}
 
 impl StoreNetwork for WillingStores {
     fn start(&self, inbox: StoreInbox) {
@@ -38,7 +64,7 @@ impl StoreNetwork for WillingStores {
 
     fn dial(&self, link: StoreLinkId, _: PublicKey) -> std::io::Result<()> {
         self.0.dialled.lock().unwrap().push(link);
-        _ = self.1.send(Box::new(move |inbox| inbox.link_up(link)));
+        self.answer(move |inbox| inbox.link_up(link));
         Ok(())
     }
 
@@ -51,7 +77,11 @@ impl StoreNetwork for WillingStores {
             ToStore::Ask { head: digest }
             | ToStore::Append(FilePiece { completes: Completes::State(digest), .. }) => {
                 let receipt = FromStore::Receipt { digest, log: None };
-                _ = self.1.send(Box::new(move |inbox| inbox.receive(link, receipt)));
+                self.answer(move |inbox| inbox.receive(link, receipt));
+            }
+            ToStore::Read { id, .. } => {
+                let bytes = FromStore::Bytes { id, bytes: Default::default() };
+                self.answer(move |inbox| inbox.receive(link, bytes));
             }
             _ => {}
         }
@@ -60,23 +90,28 @@ impl StoreNetwork for WillingStores {
     fn hang_up(&self, _: StoreLinkId) {}
 }
 
-fn owner_that_has_written() -> (MemoryMesh, Volume, Arc<SeenAtTheStores>, Sender<StoresAnswer>) {
+fn owner_that_has_written() -> (MemoryMesh, Volume, WillingStores) {
     let (mesh, bed, seen) =
         (MemoryMesh::new(1), Testbed::new(1), Arc::new(SeenAtTheStores::default()));
     let launch = bed.launch_with_copies(&mesh.cell().charter, 1, "v", &bed.group(1, &[0, 1, 2]));
-    let (deliveries, due) = channel();
-    let stores = WillingStores(seen.clone(), deliveries.clone());
-    let reader = seen.clone();
-    std::thread::spawn(move || due.iter().for_each(|deliver| deliver(reader.inbox.wait())));
-    let disk = CopiesDisk::new(&launch, stores, Options::default()).unwrap();
+    let (bell, rings) = channel();
+    let stores = WillingStores(seen.clone(), bell);
+    std::thread::spawn(move || {
+        for () in rings {
+            seen.read(&seen.inbox.wait().without_waiting());
+            seen.inbox.wait().catch_up();
+        }
+    });
+    let disk = CopiesDisk::new(&launch, stores.clone(), Options::default()).unwrap();
     let volume = Volume::open(launch, disk, mesh.link(), Options::default()).unwrap();
     volume.put("key", "first").unwrap();
-    (mesh, volume, seen, deliveries)
+    (mesh, volume, stores)
 }
 
 /// Returns how many beats went out in the ticks of one transaction.
 fn beats_in_a_transaction(has_a_write_under_way: bool) -> usize {
-    let (_mesh, volume, seen, deliveries) = owner_that_has_written();
+    let (_mesh, volume, stores) = owner_that_has_written();
+    let seen = &stores.0;
     if has_a_write_under_way {
         seen.withholds_receipts.store(true, SeqCst);
         drop(volume.pipelined().put("key", "second"));
@@ -86,12 +121,11 @@ fn beats_in_a_transaction(has_a_write_under_way: bool) -> usize {
     }
     let mut beats = None;
     drop(volume.pipelined().transact(|_| {
-        let (seen, deliveries, (done, counted)) = (seen.clone(), deliveries.clone(), channel());
+        let (stores, (done, counted)) = (stores.clone(), channel());
         std::thread::spawn(move || {
-            let before = seen.beats.load(SeqCst);
-            (0..TICKS).for_each(|_| _ = seen.inbox.wait().beat());
-            _ = done.send(seen.beats.load(SeqCst) - before);
-            _ = deliveries.send(Box::new(StoreInbox::catch_up));
+            let before = stores.0.beats.load(SeqCst);
+            (0..TICKS).for_each(|_| stores.beat());
+            _ = done.send(stores.0.beats.load(SeqCst) - before);
         });
         beats = counted.recv_timeout(Duration::from_secs(60)).ok();
         Ok::<_, Error>(())
@@ -110,21 +144,16 @@ fn nor_does_it_cost_the_links_whose_receipts_nobody_reads_meanwhile() {
 }
 
 /// Ends one link once an idle owner's reading is due, and returns whether it is dialled again.
-fn is_dialled_again(
-    seen: &SeenAtTheStores,
-    deliveries: &Sender<StoresAnswer>,
-    patience: Duration,
-) -> bool {
+fn is_dialled_again(stores: &WillingStores, patience: Duration) -> bool {
+    let seen = &stores.0;
     let beat = || {
-        if seen.inbox.wait().beat() {
-            _ = deliveries.send(Box::new(StoreInbox::catch_up));
-        }
+        stores.beat();
         std::thread::sleep(Duration::from_millis(1));
     };
     (0..TICKS).for_each(|_| beat());
     let dialled = seen.dialled.lock().unwrap().clone();
     let link = *dialled.last().unwrap();
-    _ = deliveries.send(Box::new(move |inbox| inbox.link_down(link)));
+    stores.answer(move |inbox| inbox.link_down(link));
     let started = Instant::now();
     while started.elapsed() < patience {
         beat();
@@ -138,18 +167,17 @@ fn is_dialled_again(
 
 #[test]
 fn an_idle_owner_dials_a_restarted_store() {
-    let (_mesh, _volume, seen, deliveries) = owner_that_has_written();
-    assert!(is_dialled_again(&seen, &deliveries, Duration::from_secs(60)));
+    let (_mesh, _volume, stores) = owner_that_has_written();
+    assert!(is_dialled_again(&stores, Duration::from_secs(60)));
 }
 
 #[test]
-#[should_panic = "nobody dialled the store"]
-fn known_issue_an_owner_dials_a_restarted_store_during_a_transaction() {
-    let (_mesh, volume, seen, deliveries) = owner_that_has_written();
+fn an_owner_dials_a_restarted_store_during_a_transaction() {
+    let (_mesh, volume, stores) = owner_that_has_written();
     let mut has_dialled = None;
     drop(volume.pipelined().transact(|_| {
-        let (seen, deliveries) = (seen.clone(), deliveries.clone());
-        let restart = move || is_dialled_again(&seen, &deliveries, Duration::from_secs(2));
+        let stores = stores.clone();
+        let restart = move || is_dialled_again(&stores, Duration::from_secs(30));
         has_dialled = std::thread::spawn(restart).join().ok();
         Ok::<_, Error>(())
     }));

@@ -4,10 +4,10 @@ use super::groups::holds_on_six;
 use super::*;
 use tallyguard_sdk::copies::{CopiesOutput, ToStore};
 
-const DEPOSED: &str = "a standby deposed a well owner";
+pub(super) const DEPOSED: &str = "a standby deposed a well owner";
 
 impl CopiesWorld {
-    fn expect_to_keep(&mut self, owner: usize) -> Checked {
+    pub(super) fn expect_to_keep(&mut self, owner: usize) -> Checked {
         self.run_for(ms(15_000))?;
         match self.owner() {
             other if other != Some(owner) => Err(DEPOSED.into()),
@@ -59,20 +59,6 @@ impl CopiesWorld {
 
     pub(super) fn lose_the_zone_of(&mut self, host: usize) {
         (host % 3..self.hosts.len()).step_by(3).for_each(|lost| self.cut_power(lost, FOR_GOOD));
-    }
-
-    /// The first home's owner idles while these stores are down, and a recovery loses the end of that time.
-    pub(super) fn recover_behind_an_outage_of(&mut self, stores: [usize; 2]) -> Checked {
-        let host = self.homes()[0];
-        let owner = self.write_alone(host)?;
-        stores.into_iter().for_each(|it| self.stop_store(it, self.now + ms(8000)));
-        self.run_for(ms(3000))?;
-        let old = self.mesh.record;
-        self.run_for(ms(8000))?;
-        self.kill(owner);
-        self.expects_an_alarm = true;
-        self.recover(old);
-        self.boot(host).map(drop)
     }
 
     /// Its requests reach the stores no sooner than this.
@@ -154,8 +140,9 @@ fn full_disks_in_two_zones_start_no_takeover() {
 }
 
 #[test]
-fn an_idle_owner_that_is_cut_off_with_a_stand_in_keeps_its_place_by_writing() {
-    holds_on_six(&[Bug::SilenceIsProof, Bug::OwnerNeverDefends], DEPOSED, |world| {
+fn an_idle_owner_that_is_cut_off_with_a_stand_in_keeps_its_place_by_pulses() {
+    let bugs = [Bug::SilenceIsProof, Bug::OwnerNeverDefends, Bug::StandbyIgnoresPulses];
+    holds_on_six(&bugs, DEPOSED, |world| {
         let (owner, host) = world.serve_idly()?;
         world.part_with_a_spare(host, ms(30_000))?;
         world.run_for(ms(20_000))?;
@@ -185,33 +172,6 @@ fn no_standby_fences_an_owner_whose_head_moves() {
 }
 
 #[test]
-fn an_idle_owner_writes_only_while_it_misses_stores_in_two_zones_and_a_holder_among_them() {
-    holds_on_six(&[Bug::OwnerDefendsAgainstEmptySpares], "it wrote", |world| {
-        let (_, host) = world.serve_idly()?;
-        let (homes, mut writes) = (world.other_homes(host), Vec::new());
-        for store in [(homes[0] + 3) % 6, (homes[1] + 3) % 6, homes[0]] {
-            let before = world.mesh.record.counter;
-            world.stop_store(store, FOR_GOOD);
-            world.run_for(ms(10_000))?;
-            writes.push(world.mesh.record.counter - before);
-        }
-        match writes[..] {
-            [0, 0, 9..=16] => Ok(()),
-            _ => Err(format!("it wrote {writes:?}")),
-        }
-    });
-}
-
-#[test]
-fn stopped_spares_leave_a_recovery_from_old_logs_nothing_to_lose() {
-    holds_on_six(&[Bug::OwnerDefendsAgainstEmptySpares], "no boot", |world| {
-        let [_, second, third] = world.homes();
-        world.recover_behind_an_outage_of([(second + 3) % 6, (third + 3) % 6])
-    });
-}
-
-/// The owner has never heard of those copies, and only a write puts them out of date.
-#[test]
 fn a_new_owner_keeps_its_place_beside_two_stand_ins_that_it_has_never_reached() {
     holds_on_six(&[Bug::OwnerNeverDefends], DEPOSED, |world| {
         let [host, others @ ..] = world.homes();
@@ -234,8 +194,8 @@ fn a_new_owner_keeps_its_place_beside_two_stand_ins_that_it_has_never_reached() 
 }
 
 #[test]
-fn an_idle_owner_reads_and_closes_while_its_sign_of_life_waits_for_two_lost_zones() {
-    holds_on_six(&[Bug::ReadWaitsForASignOfLife], "a read", |world| {
+fn an_idle_owner_reads_and_closes_while_two_zones_are_lost_in_turn() {
+    holds_on_six(&[], "", |world| {
         let [host, others @ ..] = world.homes();
         let owner = world.write_alone(host)?;
         world.run_for(ms(3000))?;
@@ -243,7 +203,8 @@ fn an_idle_owner_reads_and_closes_while_its_sign_of_life_waits_for_two_lost_zone
         world.stores.stall_disk(others[1], FOR_GOOD);
         world.stop_store((others[1] + 3) % 6, FOR_GOOD);
         world.lose_the_zone_of(others[0]);
-        world.run_until("an empty record", PATIENCE, |it| it.programs[owner].is_logging)?;
+        let before = world.mesh.record.counter;
+        world.run_until("a pulse", PATIENCE, |it| it.mesh.record.counter > before)?;
         world.lose_the_zone_of(others[1]);
         for _ in 0..3 {
             world.run_for(ms(2000))?;
