@@ -1,6 +1,6 @@
 # A first write cuts off an owner's proof before it has made its own
 
-Status: open
+Status: fixed
 Found by: the fixer of [Z851](Z851-a-first-write-removed-the-inherited-proof.md)
 
 **How it shows.** With one copy, a launch's first write first cuts the old log back to its last acked write, and removes logs that were never acked. Unless the earlier owner had closed, those held the proof of the last ack. If the launch dies
@@ -8,7 +8,11 @@ before its new log is there, and a recovery loses just that ack before another l
 
 **Cause.** Tidying comes first, because the rule for room counts the zeros at a log's end as free.
 
-**No fix has been built.** Three are left to try, and all need the tests of full disks. One is to leave a log with only a header before tidying, which costs each launch's first write two syncs.
-Another is to tidy after the first record wherever there is room. The cheapest is to cut the log after its proof, as a close does, and to count as proof only what tidying keeps.
+**Fix.** Tidying never takes the last proof. A log is cut after its proof, as a close does. If only records that were never acked prove the ack, the first write leaves a log with only a header before it tidies.
+That log now stays on a volume that is too full for a checkpoint too, as long as deletions keep their way out. With less room than that, one block cannot serve both the proof and the deletion, and the limits say so.
 
-**Test.** `known_issue_an_owners_proof_outlasts_a_crash_in_the_next_launchs_first_write`
+**Tests.** `an_owners_proof_outlasts_a_crash_in_the_next_launchs_first_write` and `so_does_the_proof_in_a_write_that_was_never_acked`. Both fail without the fix.
+
+**Cost.** With one copy, two more syncs before the first write of a launch whose predecessor died in mid-write. Other launches pay nothing.
+
+**Rejected.** Tidying after the first record needs a second order of work for full disks. Always leaving that log would cost every launch the two syncs.

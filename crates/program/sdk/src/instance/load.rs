@@ -17,7 +17,7 @@ use crate::format::reader::Reader;
 use crate::limits::MAX_LIVE;
 use crate::{Error, Refusal};
 use tallyguard_layout::block::HEADER_LEN;
-use tallyguard_layout::{Damage, Listed, Witness, counter_of};
+use tallyguard_layout::{Clear, Damage, Listed, Witness, counter_of};
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::Record;
@@ -295,10 +295,13 @@ impl Loader {
     fn read_tail(&mut self, keys: &Keys, mut cursor: Box<Cursor>) -> Result<LoadStep, Error> {
         // One ack past the head is proof enough, and a busy owner's log may never end.
         if cursor.show_records_to(&mut self.witness) && self.witness.check(&self.head).is_ok() {
-            self.read(ReadPurpose::Tail(cursor))
-        } else {
-            self.next_log(keys)
+            return self.read(ReadPurpose::Tail(cursor));
         }
+        if let Some(log) = self.replay.loaded.sources.last_mut() {
+            let opened = cursor.reader.position() - log.used.length();
+            log.ends_in_a_proof = opened == Clear::ACK_PROOF_LEN as u64;
+        }
+        self.next_log(keys)
     }
 
     fn conclude(&mut self, keys: &Keys) -> Result<LoadStep, Error> {

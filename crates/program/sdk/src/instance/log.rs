@@ -150,11 +150,6 @@ impl Log {
         let inherited =
             InheritedLayers { listed: &segments, are_unread: boot.leaves_segments_unread() };
         let stored_group = loaded.inventory.as_ref().and_then(|inventory| inventory.group);
-        // A launch that only reads leaves a volume of an earlier format as it is.
-        let owes_proof = group.is_none() && !boot.is_proved && loaded.inventory.is_some();
-        let is_past_the_head = |log: &FileName| log.counter > counter_of(claimed.digest);
-        let inherited_log =
-            findings.empty_logs.iter().copied().find(is_past_the_head).filter(|_| group.is_none());
         let timeout = options.timeout;
         let layers = || LayerFiles::new(spills, timeout, group.is_some(), inherited, &loaded.store);
         Self {
@@ -171,13 +166,13 @@ impl Log {
             backlog_bytes: 0,
             tip: claimed.digest,
             writer: None,
-            proofs: AckProofs::inheriting(owes_proof, inherited_log),
+            proofs: AckProofs::inherited(boot, claimed),
             listed: loaded.sources.iter().map(Source::listed).collect(),
             short_log,
             files,
             found_leftovers: dead.iter().any(|it| !findings.empty_logs.contains(it)),
             dead,
-            trims: loaded.trims().collect(),
+            trims: loaded.trims(group.is_none()).collect(),
             budget,
             room,
             list_bytes: 0,
@@ -287,8 +282,9 @@ impl Log {
             out.push_back(Output::Disk(Lane::Merge, op));
         }
         if self.main.is_none() && !self.backlog.is_empty() && !self.tip_is_synced {
-            self.keep_the_inherited_proof(store);
-            if !self.dead.is_empty() {
+            if self.keep_the_inherited_proof(store) {
+                self.leave_the_inherited_proof(out);
+            } else if !self.dead.is_empty() {
                 self.remove_dead(out);
             } else if let Some(trim) = self.trims.pop() {
                 self.submit(Lane::Main, Task::Tidying, trim, out);

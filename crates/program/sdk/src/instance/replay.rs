@@ -49,6 +49,8 @@ pub(super) struct Source {
     pub used: Fingerprint,
     /// Zeros, or records that were never acked, follow that.
     pub has_tail: bool,
+    /// Of all that, only the proof of the last ack opens.
+    pub ends_in_a_proof: bool,
     /// By which an inventory lists that part.
     hash: Hash,
 }
@@ -57,7 +59,7 @@ impl Source {
     /// All that `reader` has opened.
     pub fn of(reader: &Reader) -> Self {
         let Listed { file, hash, .. } = reader.listed();
-        Self { file, used: reader.fingerprint(), has_tail: false, hash }
+        Self { file, used: reader.fingerprint(), has_tail: false, ends_in_a_proof: false, hash }
     }
 
     pub fn listed(&self) -> Listed {
@@ -97,9 +99,12 @@ impl Loaded {
         self.sources.insert(0, checkpoint);
     }
 
-    pub fn trims(&self) -> impl Iterator<Item = DiskOp> {
-        let with_tails = self.sources.iter().filter(|source| source.has_tail);
-        with_tails.map(|&Source { file, used, .. }| DiskOp::Trim { file, length: used.length() })
+    pub fn trims(&self, keeps_proofs: bool) -> impl Iterator<Item = DiskOp> {
+        self.sources.iter().filter(|source| source.has_tail).map(move |source| {
+            let proof =
+                if keeps_proofs && source.ends_in_a_proof { Clear::ACK_PROOF_LEN } else { 0 };
+            DiskOp::Trim { file: source.file, length: source.used.length() + proof as u64 }
+        })
     }
 
     pub fn files(&self) -> BootFiles {

@@ -178,9 +178,17 @@ fn assert_proved_throughout_a_first_write(
             rig.rest();
         }
     }
+    assert_proved_at_each_step_of_a_write(rig, (owner, 0), before_last);
+}
+
+fn assert_proved_at_each_step_of_a_write(
+    mut rig: Rig,
+    (owner, disk): (usize, usize),
+    before_last: Record,
+) {
     rig.start_put(owner, "key", "later");
     let steps =
-        Vec::from_iter(std::iter::from_fn(|| rig.step().then(|| (rig.head(), rig.files(0)))));
+        Vec::from_iter(std::iter::from_fn(|| rig.step().then(|| (rig.head(), rig.files(disk)))));
     for (head, files) in &steps {
         let verdict = judged(&mut rig, before_last, files);
         assert_eq!(verdict, Err(Code::MeshBehind), "the proof has gone");
@@ -197,9 +205,28 @@ fn a_later_launchs_proof_outlasts_a_crash_in_the_first_write() {
 }
 
 #[test]
-#[should_panic = "the proof has gone"]
-fn known_issue_an_owners_proof_outlasts_a_crash_in_the_next_launchs_first_write() {
-    assert_proved_throughout_a_first_write(true, 1, 1 << 20);
+fn an_owners_proof_outlasts_a_crash_in_the_next_launchs_first_write() {
+    for checkpoint_after in [1 << 20, 1] {
+        assert_proved_throughout_a_first_write(true, 1, checkpoint_after);
+    }
+}
+
+#[test]
+fn so_does_the_proof_in_a_write_that_was_never_acked() {
+    for checkpoint_after in [1 << 20, 1] {
+        let mut rig = Rig::new(0);
+        rig.options.checkpoint_after = 1 << 20;
+        let (owner, before_last) = owner_after_two_writes(&mut rig);
+        let acked = rig.head();
+        rig.start_put(owner, "key", "never acked");
+        while rig.step_where(Event::is_disk) {}
+        let files = rig.files(0);
+        rig.options.checkpoint_after = checkpoint_after;
+        judged(&mut rig, acked, &files).unwrap();
+        let disk = rig.disks.len() - 1;
+        let next = rig.boot(disk).unwrap();
+        assert_proved_at_each_step_of_a_write(rig, (next, disk), before_last);
+    }
 }
 
 #[test]

@@ -5,17 +5,20 @@
 //! the ack still boots. The next write follows it in the chain.
 //!
 //! An owner that is killed leaves none. With one copy, the next launch that idles or closes before it writes makes up
-//! for that, with a log that has only a header. Stores remember each ack that they read instead.
+//! for that, with a log that has only a header. So does a first write, before it removes unacked records that were the
+//! only proof. Stores remember each ack that they read instead.
 
 use super::{Log, Task};
 use crate::disk::{DiskOp, FileKind, FileName, Lane};
 use crate::format::file::Block;
 use crate::format::writer::RecordWriter;
 use crate::instance::Outputs;
+use crate::instance::boot::DiskCheck;
 use crate::instance::ownership::{Course, Ownership};
 use crate::store::Store;
 use tallyguard_layout::{Clear, Listed, counter_of};
 use tallyguard_protocol::ids::Digest;
+use tallyguard_protocol::record::Record;
 
 #[derive(Default)]
 pub(super) struct AckProofs {
@@ -26,6 +29,8 @@ pub(super) struct AckProofs {
     inherited: InheritedAck,
     /// The log with only a header that proves that ack, until the first record.
     inherited_log: Option<FileName>,
+    /// Only records that were never acked prove it.
+    is_in_leftovers: bool,
 }
 
 /// What is owed to the ack of the state that the boot found.
@@ -39,9 +44,25 @@ enum InheritedAck {
 }
 
 impl AckProofs {
-    pub fn inheriting(owes_inherited: bool, inherited_log: Option<FileName>) -> Self {
-        let inherited = if owes_inherited { InheritedAck::Proof } else { InheritedAck::Nothing };
-        Self { inherited, inherited_log, ..Self::default() }
+    pub fn inherited(boot: &DiskCheck, claimed: &Record) -> Self {
+        let DiskCheck { loaded, findings, group: None, is_proved, .. } = boot else {
+            return Self::default();
+        };
+        let is_past_the_head = |log: &FileName| log.counter > counter_of(claimed.digest);
+        let inherited_log = findings.empty_logs.iter().copied().find(is_past_the_head);
+        // A launch that only reads leaves a volume of an earlier format as it is.
+        let may_prove = loaded.inventory.is_some();
+        let is_kept = inherited_log.is_some() || loaded.sources.iter().any(|it| it.ends_in_a_proof);
+        Self {
+            inherited: if may_prove && !is_proved {
+                InheritedAck::Proof
+            } else {
+                InheritedAck::Nothing
+            },
+            inherited_log,
+            is_in_leftovers: may_prove && *is_proved && !is_kept,
+            ..Self::default()
+        }
     }
 
     /// A record of writes has been sealed, which names `acked`.
@@ -84,26 +105,32 @@ impl Log {
     }
 
     pub(super) fn note_the_inherited_proof(&mut self, log: FileName) {
-        self.proofs = AckProofs::inheriting(false, Some(log));
+        self.proofs = AckProofs { inherited_log: Some(log), ..AckProofs::default() };
         self.dead.push(log);
     }
 
     /// Dead files go before the first record, and a crash between the two would leave no proof. So that log stays
-    /// until the next checkpoint or launch, unless its room is needed.
-    pub(super) fn keep_the_inherited_proof(&mut self, store: &Store) {
-        if let Some(log) =
-            self.proofs.inherited_log.take().filter(|_| self.rule(store).rewrite_fits())
-        {
-            self.files.extend(self.dead.extract_if(.., |it| *it == log));
+    /// until the next checkpoint or launch, unless its room is needed. Returns whether one has yet to be left.
+    pub(super) fn keep_the_inherited_proof(&mut self, store: &Store) -> bool {
+        let (log, is_in_leftovers) =
+            (self.proofs.inherited_log.take(), std::mem::take(&mut self.proofs.is_in_leftovers));
+        if log.is_none() && !is_in_leftovers || !self.rule(store).spares_a_small_file() {
+            return false;
         }
+        self.files.extend(self.dead.extract_if(.., |it| Some(*it) == log));
+        is_in_leftovers && !self.is_starting_afresh
     }
 
-    /// No write has a claim's counter, so the log's name is free, and the gap before it says that its start was acked.
     fn prove_the_inherited_ack(&mut self, ownership: &Ownership, out: &mut Outputs) {
         self.proofs.inherited = match ownership.course {
             Course::Serve => InheritedAck::AnotherAttempt,
             Course::Close | Course::Destroy => InheritedAck::Nothing,
         };
+        self.leave_the_inherited_proof(out);
+    }
+
+    /// No write has a claim's counter, so the log's name is free, and the gap before it says that its start was acked.
+    pub(super) fn leave_the_inherited_proof(&mut self, out: &mut Outputs) {
         let log = FileName { counter: self.epoch, kind: FileKind::Log };
         let header = RecordWriter::create(&self.keys, log, self.tip).into_header();
         self.submit(Lane::Main, Task::InheritedProof(log), DiskOp::LeaveProof { log, header }, out);

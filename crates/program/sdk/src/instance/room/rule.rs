@@ -166,6 +166,12 @@ impl RoomRule {
         self.segments.map_or(self.chain, |sums| sums.used) + rewrite + margin <= self.capacity
     }
 
+    /// Whether one more file of a block would leave deletions their way out.
+    pub fn spares_a_small_file(&self) -> bool {
+        let file = WriteSize { logged: LEAST_MARGIN, table: self.table, is_deletion: false };
+        self.rewrite_fits() || self.segments.is_none() && self.leaves_a_way_out(file)
+    }
+
     /// Whether a volume that is too full could still get out after this deletion. A checkpoint can take the place
     /// of a deletion's log, so one that deletes nearly all needs only the room for that.
     pub fn leaves_a_way_out(&self, write: WriteSize) -> bool {
