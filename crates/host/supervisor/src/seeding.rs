@@ -1,9 +1,13 @@
 //! Hands a store the files of a volume that has had one copy. The store believes none of them until it
 //! has checked them against the head, and its peers then fetch them as they would any copy.
+//!
+//! A seed only adds. Whatever the store says of its own copy, that may be the last with some acked write.
 
 use anyhow::{Context, Result};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader, ErrorKind};
+use std::io::{self, BufRead, BufReader, ErrorKind, Read, Seek, SeekFrom};
+use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use tallyguard_layout::{FileKind, FileName, LogScanner, counter_of};
@@ -58,11 +62,50 @@ pub fn seed(
     let [drafts, target] =
         [format!(".{volume}{SEED_SUFFIX}"), volume.to_string()].map(|it| store_dir.join(it));
     let _lock = make_and_lock(&drafts)?;
-    let copied = copy_by_way_of(&names, disk, &drafts, &target);
+    let added = add_by_way_of(&names, disk, &drafts, &target);
     let removed = fs::remove_dir_all(&drafts);
-    copied?;
+    added?;
     removed?;
     Ok(bytes)
+}
+
+/// What a store lacks of one file.
+enum Lack {
+    Whole,
+    /// These bytes, and any zeros after them.
+    Part(Range<u64>),
+    Nothing,
+}
+
+/// A log grows into its zeros, so those count as absent.
+fn lack_of(given: &Path, kept: &Path) -> Result<Lack> {
+    let mut theirs = match File::open(kept) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Lack::Whole),
+        opened => BufReader::new(opened.with_context(|| format!("cannot read {kept:?}"))?),
+    };
+    let (mut ours, mut shared) = (BufReader::new(File::open(given)?), 0);
+    loop {
+        let pairs = ours.fill_buf()?.iter().zip(theirs.fill_buf()?);
+        let same @ 1.. = pairs.take_while(|(one, other)| one == other).count() else { break };
+        ours.consume(same);
+        theirs.consume(same);
+        shared += same as u64;
+    }
+    let is_short = theirs.fill_buf()?.is_empty() && !ours.fill_buf()?.is_empty();
+    match (length_without_zeros(ours)?, length_without_zeros(theirs)?) {
+        (0, _) if !is_short => Ok(Lack::Nothing),
+        (more, 0) => Ok(Lack::Part(shared..shared + more)),
+        _ => Err(invalid!(
+            "the store has other bytes in {kept:?}, so one of the two files is damaged; if it is the \
+             store's, move that out of its directory, and repeat this command"
+        )),
+    }
+}
+
+fn length_without_zeros(rest: BufReader<File>) -> io::Result<u64> {
+    rest.bytes()
+        .zip(1..)
+        .try_fold(0, |length, (byte, count)| Ok(if byte? == 0 { length } else { count }))
 }
 
 /// The store removes a seed's folder unless it is locked, and may do so just before the lock is taken.
@@ -80,16 +123,46 @@ fn make_and_lock(folder: &Path) -> Result<File> {
     }
 }
 
-fn copy_by_way_of(names: &[String], disk: &Path, drafts: &Path, target: &Path) -> Result<()> {
-    for name in names {
+fn add_by_way_of(names: &[String], disk: &Path, drafts: &Path, target: &Path) -> Result<()> {
+    let lack = |name| Ok((name, lack_of(&disk.join(name), &target.join(name))?));
+    let lacks = names.iter().map(lack).collect::<Result<Vec<_>>>()?;
+    if lacks.iter().all(|(_, lack)| matches!(lack, Lack::Nothing)) {
+        return Err(invalid!("this host's store already holds all that {disk:?} has"));
+    }
+    for (name, _) in lacks.iter().filter(|(_, lack)| matches!(lack, Lack::Whole)) {
         let (from, draft) = (disk.join(name), drafts.join(format!("{name}.draft")));
         fs::copy(&from, &draft).with_context(|| format!("cannot copy {from:?}"))?;
         File::open(&draft)?.sync_all()?;
         fs::rename(draft, drafts.join(name))?;
     }
     create_dir(target)?;
-    names.iter().try_for_each(|name| fs::rename(drafts.join(name), target.join(name)))?;
+    // A running store may get the same bytes meanwhile, and later ones.
+    for (name, lack) in lacks {
+        let kept = target.join(name);
+        let added = match lack {
+            Lack::Whole => {
+                renameat_with(CWD, drafts.join(name), CWD, &kept, RenameFlags::NOREPLACE)
+                    .map_err(io::Error::from)
+            }
+            Lack::Part(part) => extend(&kept, &disk.join(name), part),
+            Lack::Nothing => Ok(()),
+        };
+        added.with_context(|| format!("cannot give the store {kept:?}"))?;
+    }
     Ok(File::open(target)?.sync_all()?)
+}
+
+fn extend(kept: &Path, given: &Path, part: Range<u64>) -> io::Result<()> {
+    let (mut from, mut to) = (File::open(given)?, File::options().write(true).open(kept)?);
+    from.seek(SeekFrom::Start(part.start))?;
+    to.seek(SeekFrom::Start(part.start))?;
+    io::copy(&mut (&from).take(part.end - part.start), &mut to)?;
+    // The last record may end in zeros.
+    let length = from.metadata()?.len();
+    if to.metadata()?.len() < length {
+        to.set_len(length)?;
+    }
+    to.sync_data()
 }
 
 /// The counter of its last write. None unless it starts with a record whose digest needs no key.

@@ -1,7 +1,7 @@
 //! Who may be given copies, and where they may run.
 
 use super::{await_copies, destroy_host, kv_on, on_host, with_hosts};
-use crate::support::{BINARY, Mesh, Outcome, Program, eventually, run};
+use crate::support::{BINARY, Mesh, Outcome, Program, copy_files, eventually, run};
 use serde_json::Value;
 
 pub fn sign(mesh: &Mesh, flags: &str) -> Outcome {
@@ -149,6 +149,38 @@ fn a_seed_must_fit_its_space_and_can_be_repeated_after_the_old_program_has_writt
     drop(old);
     mesh.local.hosts().iter().for_each(|host| host.start().unwrap());
     assert_eq!(kv_on(&mesh, "ledger", 1).get("key").unwrap(), "second");
+}
+
+#[test]
+fn a_seed_takes_nothing_from_a_store_that_cannot_vouch_for_its_copy() {
+    let (mesh, manifest) = (with_hosts(3), "manifests/ledger.manifest");
+    let disk = mesh.scratch("disk");
+    let mut old = mesh.kv("ledger", &disk).booted();
+    old.put("key", "first");
+    let backup = copy_files(&disk, &mesh.scratch("backup"));
+    old.put("key", "second");
+    sign(&mesh, "--volume ledger --copies 3 --space 1GiB").ok();
+    let seed = |disk: &str| {
+        let flags = ["--machine", "host-1", "--manifest", manifest, "--disk", disk];
+        run(mesh.command(&["volume", "seed"]).args(flags))
+    };
+    // No launch has told the store of the volume, so it says nothing of it.
+    seed("backup").ok();
+    seed("disk").ok();
+    seed("backup").fails(2, "already holds");
+
+    let log = std::fs::read_dir(&backup)
+        .unwrap()
+        .map(|it| it.unwrap().path())
+        .find(|it| it.extension() == Some("log".as_ref()))
+        .unwrap();
+    let mut bytes = std::fs::read(&log).unwrap();
+    let last = bytes.iter().rposition(|byte| *byte != 0).unwrap();
+    bytes[last - 1] ^= 1;
+    std::fs::write(log, bytes).unwrap();
+    seed("backup").fails(2, "one of the two files is damaged");
+    drop(old);
+    assert_eq!(kv_on(&mesh, "ledger", 0).get("key").unwrap(), "second");
 }
 
 #[test]
