@@ -368,7 +368,7 @@ impl DiskCheck {
         if self.head == Record::UNBORN && self.purpose == Purpose::Verify {
             return Err(Refusal::Missing.because("neither the mesh nor the disk has this volume"));
         }
-        self.findings.check_unshared()?;
+        self.findings.check_unshared(counter_of(self.head.digest))?;
         self.start_load(self.head, claimant)
     }
 

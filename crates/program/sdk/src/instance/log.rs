@@ -672,7 +672,7 @@ impl Log {
     ) -> Result<bool, Error> {
         let Some(read) = survey.next_read() else {
             self.may_be_shared = false;
-            return survey.findings.check_unshared().map(|()| true);
+            return survey.findings.check_unshared(0).map(|()| true);
         };
         self.submit(Lane::Main, Task::Surveying(survey), read, out);
         Ok(false)

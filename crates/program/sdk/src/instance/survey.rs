@@ -13,7 +13,7 @@ use tallyguard_layout::{Damage, Witness};
 pub(super) struct Findings {
     /// The only files with any content that may ever be removed.
     pub own: Vec<FileName>,
-    /// A file whose header was written whole, and does not open.
+    /// The last file whose header was written whole, and does not open.
     foreign: Option<(FileName, Damage)>,
     /// A file with no header at all. A crash while it was created can leave one.
     headless: Option<FileName>,
@@ -33,9 +33,17 @@ impl Findings {
         refusal
     }
 
-    /// Two volumes in one directory would want the same names for their files.
-    pub fn check_unshared(&self) -> Result<(), Error> {
-        match self.foreign {
+    /// Two volumes in one directory would want the same names for their files. But a power cut can bring a removed
+    /// file back with another's bytes, so one does no harm if a checkpoint up to write `head` has passed its name.
+    pub fn check_unshared(&self, head: u64) -> Result<(), Error> {
+        let is_passed = |file: FileName| {
+            self.own.iter().any(|own| {
+                own.kind == FileKind::Checkpoint
+                    && own.counter >= file.counter
+                    && own.counter <= head
+            })
+        };
+        match self.foreign.filter(|(file, _)| !is_passed(*file)) {
             None => Ok(()),
             Some((file, Damage::Unsealed)) => Err(Refusal::Corrupt.because(format_args!(
                 "the directory holds {file}, which belongs to another volume or is damaged; \

@@ -331,15 +331,16 @@ impl Directory {
         // What is to replace the files must be sound, since they may be the last that are.
         let successor = self.slot(FileKind::Checkpoint).take();
         let successor = successor.filter(|it| !files.contains(&it.name));
-        let ends_a_healing = successor.is_some() && self.report().is_healing();
+        let is_replacing = successor.is_some();
+        let ends_a_healing = is_replacing && self.report().is_healing();
         let checked = self.needed().check(&self.dir);
         let reread = |it: Growing| check_whole(it.name, &it.file, it.content.finish());
         if self.judge(checked.and_then(|()| successor.map_or(Ok(()), reread)))? != DiskReply::Done {
             return Ok(DiskReply::Damaged);
         }
         self.set_aside_for_a_healing()?;
-        // A boot refuses a file with a damaged header, so no power cut may bring one back.
-        let directory = ends_a_healing.then(|| self.dir.prepare_sync()).transpose()?;
+        // A power cut could bring them back, and with no journal their blocks may be another file's by then.
+        let directory = is_replacing.then(|| self.dir.prepare_sync()).transpose()?;
         let is_pinned = files.iter().any(|&file| self.is_anothers_open_log(file));
         for &file in &files {
             *freed += self.remove(file, is_pinned).map_err(about(file))?;
@@ -348,9 +349,11 @@ impl Directory {
         if self.has_shrunk.swap(false, Ordering::Relaxed) {
             crate::heap::release_free_pages();
         }
-        if let Some(directory) = directory {
+        if ends_a_healing {
             self.former().remove_leftovers(&self.dir)?;
-            directory.sync()?;
+        }
+        directory.map_or(Ok(()), |it| it.sync())?;
+        if ends_a_healing {
             self.report().note_end();
         }
         Ok(DiskReply::Done)

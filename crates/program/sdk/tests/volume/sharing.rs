@@ -27,6 +27,26 @@ fn a_directory_with_another_volumes_file_is_refused_whether_or_not_this_one_has_
 }
 
 #[test]
+fn a_removed_file_that_returns_with_anothers_bytes_stops_no_boot_and_is_left_alone() {
+    let mut rig = Rig::new(0);
+    rig.options.checkpoint_after = 1;
+    let program = rig.boot(0).unwrap();
+    rig.put(program, "key", "first").unwrap();
+    let removed = rig.files(0).0.into_keys().next().unwrap();
+    while rig.files(0).0.contains_key(&removed) {
+        rig.put(program, "key", "last").unwrap();
+        rig.settle();
+    }
+    let mut files = rig.files(0);
+    files.0.insert(removed, another_volumes_files().0.into_values().next().unwrap());
+    let disk = rig.add_disk(files);
+    let program = rig.boot(disk).unwrap();
+    assert_eq!(rig.content(program), Ok(content(&[("key", "last")])));
+    rig.put(program, "key", "later").unwrap();
+    assert!(rig.files(disk).0.contains_key(&removed));
+}
+
+#[test]
 fn of_two_volumes_that_booted_in_one_empty_directory_only_the_first_to_write_is_acked() {
     // With as many launches behind them, the two want the same name for their logs.
     for (earlier_launches, refusal) in [(0, Code::Io), (1, Code::Corrupt)] {
