@@ -1,6 +1,6 @@
 # A failed hook's `ssh-agent` holds up the next rollout
 
-Status: open
+Status: fixed
 
 Found by: the tester of the mends to left directories and hooks.
 
@@ -8,8 +8,6 @@ Found by: the tester of the mends to left directories and hooks.
 
 **Cause.** The watcher takes a process whose output it cannot see for one that has the hook's.
 
-**Fix.** None yet. To try: a closed output is none, and a hidden one counts only if it is another user's.
+**Fix.** That of [X522](X522-no-output-frees-the-lock.md). The end of the watcher's own pipe shows that nothing has the hook's output, so it no longer reads other processes' descriptors.
 
-**Test.** `known_issue_a_failed_hooks_daemon_that_has_closed_its_output_holds_up_no_rollout`.
-
-**Undone.** 6dcba8b6 has a fix and its test. It was taken out of release 0.6, since no tester had tried it.
+**Test.** `a_failed_hooks_daemon_that_has_closed_its_output_holds_up_no_rollout`, in `crates/cli/tests/cluster/placement/rolling.rs`, was the expected failure.

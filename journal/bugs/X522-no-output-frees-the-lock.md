@@ -1,6 +1,6 @@
 # Under `rollout 2> /dev/null`, Ctrl-C frees the lock beside `su -c`
 
-Status: open
+Status: fixed
 
 Found by: the tester of the mends to left directories and hooks.
 
@@ -8,8 +8,9 @@ Found by: the tester of the mends to left directories and hooks.
 
 **Cause.** The watcher has no output to compare.
 
-**Fix.** None yet.
+**Fix.** The watcher gives the hook a pipe of its own for its output, and copies that to standard error. A failed hook is at work until that pipe has ended, and all that it has left has another session and the same user.
+This is 6dcba8b6, which was taken out of release 0.6 only because no tester had tried it.
 
-**Test.** `known_issue_it_does_so_though_the_rollouts_own_output_is_discarded`.
+**Test.** `it_does_so_though_the_rollouts_own_output_is_discarded`, in `crates/cli/tests/cluster/placement/rolling.rs`, was the expected failure.
 
-**Undone.** 6dcba8b6 has a fix and its test. It was taken out of release 0.6, since no tester had tried it.
+**Cost.** A hook's output is never a terminal, though it can still prompt through `/dev/tty`. The watcher stays for as long as any process keeps that output, but after a success it holds no lock.

@@ -2,6 +2,7 @@
 
 pub mod end_file;
 pub mod hook;
+mod hook_output;
 
 use std::os::unix::process::CommandExt;
 use std::process::{Command, ExitCode};

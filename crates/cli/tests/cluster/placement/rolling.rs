@@ -2,6 +2,7 @@ use super::ThreeCells;
 use crate::support::{Outcome, Process, Signal, eventually, freeze, run, signal};
 use serde_json::json;
 use std::fs;
+use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use tallyguard_dev::LocalNode;
@@ -279,8 +280,7 @@ fn a_command_with_a_session_of_its_own_does_if_it_keeps_the_hooks_output() {
 }
 
 #[test]
-#[should_panic = "a second hook has run beside the first"]
-fn known_issue_it_does_so_though_the_rollouts_own_output_is_discarded() {
+fn it_does_so_though_the_rollouts_own_output_is_discarded() {
     let cells = ThreeCells::start();
     let hook = format!(
         "setsid sh -c '{HOOK}' & until rm asked 2> /dev/null; do sleep 0.02; done; kill -INT 0; exit 1"
@@ -296,9 +296,49 @@ fn known_issue_it_does_so_though_the_rollouts_own_output_is_discarded() {
 
 /// `/proc` shows no output for it, as for `ssh-agent`.
 #[test]
-#[should_panic = "a hook of one that was stopped"]
-fn known_issue_a_failed_hooks_daemon_that_has_closed_its_output_holds_up_no_rollout() {
+fn a_failed_hooks_daemon_that_has_closed_its_output_holds_up_no_rollout() {
     let cells = ThreeCells::start();
     signal_a_rollouts_group(&cells, r#"setsid sh -c 'exec >&-; "$@" > /dev/null & wait' -"#, "INT");
-    cells.run("rollout next --among main --timeout 10 -- false").fails(1, "the hook failed");
+    cells.run("rollout next --among main --timeout 30 -- false").fails(1, "the hook failed");
+}
+
+#[test]
+fn all_that_a_hook_prints_comes_before_its_failure() {
+    let cells = ThreeCells::start();
+    let mut rollout = cells.command("rollout next --among main -- sh -c");
+    let said = run(rollout.arg("seq 50000; echo last >&2; exit 1")).stderr;
+    let printed = String::from_iter((1..=50000).map(|it| format!("{it}\n"))) + "last\n";
+    assert!(said.split_once(&printed).unwrap().1.contains("the hook failed"));
+}
+
+#[test]
+fn what_a_hook_leaves_when_it_succeeds_holds_up_nothing_and_can_still_print() {
+    let cells = ThreeCells::start();
+    let hook = format!("(({HOOK}); echo it still prints) &");
+    let mut first = cells.command("rollout next --among main --timeout 10 -- sh -c");
+    let mut first = Process::spawn(first.args([&hook, "hook"]));
+    eventually("the command runs", || fs::remove_file(cells.0.scratch("asked")).ok());
+    signal(first.pid(), Signal::KILL);
+    cells.run("rollout next --among main --timeout 30 -- false").fails(1, "the hook failed");
+    fs::write(cells.0.scratch("answer"), "0").unwrap();
+    first.await_error_line("it still prints");
+}
+
+#[test]
+fn another_users_command_is_no_daemon_whatever_its_output() {
+    if !rustix::process::geteuid().is_root() {
+        return io::stderr().write_all(b"SKIPPED a test of two users: it needs root\n").unwrap();
+    }
+    let cells = ThreeCells::start();
+    // It ends with its input.
+    let hook = format!(
+        "mkfifo input; setsid setpriv --reuid 65534 cat < input > /dev/null 2>&1 & command=$!
+         setsid sh -c '{HOOK}' > input 2>&1 &
+         until grep -q ^Uid:.65534 /proc/$command/status && rm asked
+         do sleep 0.02; done 2> /dev/null; exit 1"
+    );
+    run(cells.command("rollout next --among main -- sh -c").arg(hook)).fails(1, "the hook failed");
+    cells
+        .run("rollout next --among main --timeout 10 -- false")
+        .fails(3, "a hook of one that was stopped");
 }
