@@ -341,8 +341,7 @@ fn known_issue_an_idle_owner_carries_on_when_the_cell_that_it_has_left_is_recove
 }
 
 #[test]
-#[should_panic = "the plan has that zone"]
-fn known_issue_a_recovery_takes_no_new_zone_beyond_ascii() {
+fn a_recovery_takes_no_new_zone_beyond_ascii() {
     let mesh = three_nodes();
     mesh.cut_power();
     mesh.read_logs_on(0..3);
@@ -351,4 +350,13 @@ fn known_issue_a_recovery_takes_no_new_zone_beyond_ascii() {
     let plan = mesh.operator("recover --cell=main plan --json");
     assert!(!plan.stdout.contains("Zürich"), "the plan has that zone");
     plan.fails(2, "ASCII");
+}
+
+#[test]
+fn but_it_keeps_one_that_the_cell_has() {
+    let zones = ["Zürich", "Bern", "Basel"].map(String::from).into();
+    let mesh = Local::start(|options| options.cells = vec![CellPlan { voters: 3, zones }]);
+    mesh.cut_power();
+    mesh.read_logs_on(0..3);
+    mesh.plan().ok();
 }

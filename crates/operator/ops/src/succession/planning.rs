@@ -3,6 +3,7 @@
 use crate::asking::{gateway_word, latest};
 use crate::cell::Cell;
 use crate::files::document::Document;
+use crate::policy::zones;
 use crate::records::{directory, floor_records};
 use crate::succession::founding::enrolled_seat;
 use crate::succession::offers::{fetch_logs, offers_of, present_offers};
@@ -38,6 +39,8 @@ pub struct Survey {
     /// The earlier successors whose own logs are there.
     started: Vec<CellId>,
     objections: Vec<Objection>,
+    /// Those that the cell was founded with, and those in any log on offer.
+    zones: BTreeSet<String>,
 }
 
 impl Survey {
@@ -103,7 +106,7 @@ fn check_fresh_plan(
     cell: &Cell,
     directory: &CellDirectory,
     fresh: &Proposal,
-    Survey { logs, started, .. }: &Survey,
+    Survey { logs, started, zones, .. }: &Survey,
     options: &PlanOptions,
 ) -> Result<()> {
     let source = fresh.succeeds.as_ref().map(|it| it.id());
@@ -120,6 +123,7 @@ fn check_fresh_plan(
         }
     }
     directory.check_is_no_setback(fresh, started, options)?;
+    zones::check_successor(cell, &options.seats, zones)?;
     check_pending_floors(cell, fresh)?;
     if !options.other_cells_differ {
         foreign_floors::check(cell, &fresh.charter)?;
@@ -304,7 +308,10 @@ pub fn survey(
     };
     let started = directory.started(old, &Vec::from_iter(&offers)).map(|it| it.id()).collect();
     let objections = directory.objections_from(old, &offers);
-    Survey { logs: logs.collect(), absent, warnings, plan, advice, opened, started, objections }
+    let logged = offers.iter().flat_map(|it| &it.offer().logs).flat_map(|log| &log.seats);
+    let zones = old.body.rules.seats.iter().chain(logged).map(|seat| seat.zone.clone()).collect();
+    let logs = logs.collect();
+    Survey { logs, absent, warnings, plan, advice, opened, started, objections, zones }
 }
 
 /// Only the operator knows if the order was meant: whatever says that it is void, a thief can forge.
