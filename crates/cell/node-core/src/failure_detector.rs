@@ -366,7 +366,16 @@ impl FailureDetector {
     }
 
     pub fn cell_is_healthy(&self, membership: &Membership) -> bool {
-        let is_well = |&voter| self.is_healthy(voter) && self.has_settled(voter, membership);
+        self.cell_can_spare(None, membership)
+    }
+
+    /// Whether the cell is healthy, but for a slow disk under the voter that is `stopping`. No write
+    /// will wait for that one.
+    pub fn cell_can_spare(&self, stopping: Option<MemberId>, membership: &Membership) -> bool {
+        let is_excused = |voter| Some(voter) == stopping && self.slow_disks.contains(&voter);
+        let is_well = |&voter| {
+            (self.is_healthy(voter) || is_excused(voter)) && self.has_settled(voter, membership)
+        };
         self.voter_change_is_complete(membership) && membership.voters.iter().all(is_well)
     }
 

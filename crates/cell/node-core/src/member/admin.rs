@@ -158,6 +158,9 @@ impl<T> Member<T> {
             Action::RevokeMachine(machine) => membership.has_majority(|voter| {
                 membership.machine_of(voter) != machine && failure_detector.is_healthy(voter)
             }),
+            Action::Permit(seat) => {
+                failure_detector.cell_can_spare(self.state().voter_on(seat), membership)
+            }
             _ => failure_detector.cell_is_healthy(membership),
         };
         let given_to = self.cell.charter.certificate.clone();

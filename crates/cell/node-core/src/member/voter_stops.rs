@@ -130,7 +130,11 @@ impl<T> Member<T> {
             |from, to| self.links.blames(from, to) || (from == self.me && self.links.is_poor(to));
         let is_late = now >= stop.deadline;
         let Action::RevokeMachine(machine) = order.action else {
-            let healthy = failure_detector.cell_is_healthy(membership)
+            let stopping = match order.action {
+                Action::Permit(seat) => state.voter_on(seat),
+                _ => None,
+            };
+            let healthy = failure_detector.cell_can_spare(stopping, membership)
                 && membership.voters.iter().all(|&voter| has_answered(voter))
                 && membership.failures_tolerated(|_| true, is_cut) == membership.full_margin();
             return if healthy || is_late {

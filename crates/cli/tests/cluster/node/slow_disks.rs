@@ -23,8 +23,7 @@ fn a_voter_with_a_slow_disk_is_named_and_no_permit_is_granted_until_it_is_quick_
 }
 
 #[test]
-#[should_panic = "the slow voter may not stop"]
-fn known_issue_a_voter_with_a_slow_disk_gets_a_permit_to_stop() {
+fn a_voter_with_a_slow_disk_gets_a_permit_to_stop() {
     let mesh = Local::with_slowable_disks(3);
     let slow = &mesh.local.nodes()[0];
     mesh.healthy();
@@ -35,6 +34,6 @@ fn known_issue_a_voter_with_a_slow_disk_gets_a_permit_to_stop() {
         (status["nodes"][0]["disk"] == "slow" && status["healthy"] == false).then_some(())
     });
     let permit =
-        run(&mut mesh.command(&["order", "permit", &slow.seat.to_string(), "--timeout=5"]));
+        run(&mut mesh.command(&["order", "permit", &slow.seat.to_string(), "--timeout=120"]));
     assert_eq!(permit.code, Some(0), "the slow voter may not stop: {}", permit.stderr);
 }

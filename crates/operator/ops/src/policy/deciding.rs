@@ -6,6 +6,7 @@
 use crate::asking::leader::Leader;
 use crate::files::document::replace_file;
 use crate::policy::order_checks::{self, NotSent, reason_to_wait};
+use crate::policy::slow_voter::SlowVoter;
 use crate::policy::unfiled;
 use crate::records::floor_notes::{self, FloorEvent};
 use crate::records::floor_records;
@@ -29,10 +30,13 @@ const NO_RECEIPT: Duration = Duration::from_secs(2);
 ///
 /// Refusals that pass by themselves, such as a permit during a change of voters, are waited out.
 pub(crate) fn order(leader: &mut Leader, signer: &Signer, action: &Action) -> Result<Order> {
-    let mut forgotten = None;
+    let (mut forgotten, slow_voter) = (None, SlowVoter::named_by(action, leader.cell()));
     // The inner error ends the attempts, whatever its kind.
     let outcome = retry(leader.timeout(), || {
-        let view = leader.view_when(|review| reason_to_wait(action, &review.view))?;
+        let view = leader.view_when(|review| {
+            reason_to_wait(action, &review.view)
+                .filter(|_| !slow_voter.is_worth_a_try(&review.view))
+        })?;
         let signed = sign_next(leader, signer, action, &view)?;
         let order = signed.unverified().clone();
         match decide(leader, &signed, &view, leader.timeout()) {

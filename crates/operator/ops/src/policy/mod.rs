@@ -5,6 +5,7 @@ pub(crate) mod deciding;
 pub mod floors;
 pub mod order_checks;
 pub(crate) mod pending;
+mod slow_voter;
 mod stranded;
 pub mod unfiled;
 pub mod zones;
