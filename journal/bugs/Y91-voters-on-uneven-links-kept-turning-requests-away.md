@@ -1,6 +1,6 @@
 # Voters on uneven links kept turning requests away
 
-Status: open
+Status: fixed
 
 Found by: `uneven_links_hardly_turn_a_request_away_and_cause_no_election`, after [V42](V42-resumed-members-split-the-vote.md)'s fix had shifted its timing.
 
@@ -8,12 +8,12 @@ Found by: `uneven_links_hardly_turn_a_request_away_and_cause_no_election`, after
 
 **Cause.** A voter allows for its peers' late heartbeats, but forgot a lateness of 10 ms in 2 s. The latest heartbeats come less often than that. It also left a tick out of each lateness.
 
-**The attempt.** The allowance halves in 7 s, and a late heartbeat counts in full.
+**Fix.** The allowance halves in 7 s, and a late heartbeat counts in full.
 
 **What failed.** A margin of three times the lateness still failed 7 of 16 starts. Counting in full, by itself, failed 11 of 64. With the slower decay, no claim was turned away in 64.
 
-**Test.** `known_issue_so_it_is_whenever_the_links_turn_uneven`, in `crates/mesh/tests/cell/far_links.rs`.
+**Test.** `so_it_is_whenever_the_links_turn_uneven`, in `crates/cell/node-core/tests/cell/far_links.rs`, was the expected failure.
 
 **Its cost.** After a short stall, a voter takes up to 20 ms longer to notice a split, as before. That now wears off in about 20 s, where it took 2.
 
-**Undone.** The fix was part of V42's change, and went with it. It is in b6434fff, and has not been tried alone.
+**Undone once.** The fix was part of V42's change, and went with it. It is now back alone.

@@ -17,8 +17,9 @@ const SPLIT_OFF: Duration = Duration::from_millis(40);
 const MAX_JITTER: Duration = Duration::from_millis(130);
 /// One late heartbeat adds at most this, so that a short stall hardly shows. A long one adds nothing.
 const JITTER_GROWTH: Duration = Duration::from_millis(10);
-/// With each tick, which is 5 ms a second.
-const JITTER_DECAY: Duration = Duration::from_micros(50);
+/// It loses one part in so many with each tick, which halves it in 7 s. The latest heartbeats of an
+/// uneven link come seconds apart.
+const JITTER_DECAY: u32 = 1000;
 
 #[derive(Default)]
 pub(super) struct Touch {
@@ -33,10 +34,10 @@ impl Touch {
     pub fn review(&mut self, membership: &Membership, failure_detector: &FailureDetector) {
         let silence = failure_detector.silence_of_majority(membership);
         let before = std::mem::replace(&mut self.silence, silence);
-        self.jitter = self.jitter.saturating_sub(JITTER_DECAY);
-        if silence < before && before < SILENT {
-            // An even heartbeat may just miss a tick.
-            let late = before.saturating_sub(HEARTBEAT + TICK).min(MAX_JITTER);
+        self.jitter -= self.jitter / JITTER_DECAY;
+        // An even heartbeat may just miss a tick.
+        if silence < before && before > HEARTBEAT + TICK && before < SILENT {
+            let late = (before - HEARTBEAT).min(MAX_JITTER);
             self.jitter = late.clamp(self.jitter, self.jitter + JITTER_GROWTH);
         }
     }

@@ -384,10 +384,9 @@ fn uneven_links_hardly_turn_a_request_away_and_cause_no_election() {
     }
 }
 
-/// A voter forgets how late a heartbeat can be, before the next one is that late.
+/// A voter must remember how late a heartbeat can be, until the next one is that late.
 #[test]
-#[should_panic = "requests were turned away"]
-fn known_issue_so_it_is_whenever_the_links_turn_uneven() {
+fn so_it_is_whenever_the_links_turn_uneven() {
     for (start, (delay, jitter)) in (1..9).zip([(40, 40), (5, 50)].into_iter().cycle()) {
         let mut cell = Cell::found(5, 0);
         cell.run(start * 3007);
