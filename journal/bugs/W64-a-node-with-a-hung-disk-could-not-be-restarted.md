@@ -17,6 +17,12 @@ Found by: the tester of the core
 
 **What its tester tried.** SIGINT, and a restart on the hung disk. It found X150 and X151.
 
-**The fix to try for the rest.** Have the supervisor hold the listening sockets too, and shut them when the node is killed.
+**Ways to fix the rest, on paper.** None was built.
+
+| Way | Why not |
+|---|---|
+| The supervisor holds the listening sockets too, and shuts them when the node is killed | A kill of the whole service takes the supervisor too. And a paused supervisor would keep the ports of every node that dies, on sound disks as well. |
+| The next node shares the ports, and takes every connection | A recovery node takes the ports as proof that the seat's last node has parked. |
+| The platform's shim holds them, and watches one of the node's threads through a `pidfd` | It outlives the supervisor, so this is the one to try. It needs Linux 6.9, and a new message from enclaves to the platform. |
 
 **Expected to fail.** `known_issue_a_node_that_is_killed_on_a_hung_disk_leaves_its_ports_to_one_on_another`.

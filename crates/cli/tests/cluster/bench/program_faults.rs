@@ -133,3 +133,17 @@ fn a_clone_that_boots_while_its_owner_learns_of_a_recovery_raises_no_alarm() {
     assert_eq!([report.get("violations"), report.get("unbootable")], [0.0; 2]);
     bench.check(&["history"]);
 }
+
+/// Cores are what the boots take from the writes, so no made-up clock shows this.
+#[test]
+#[ignore = "needs a release build and 16 quiet cores"]
+#[should_panic = "the boots slowed the writes"]
+fn known_issue_many_boots_at_once_at_most_double_the_slowest_writes() {
+    let rush = include_str!("../../../../../workloads/boot-rush.toml");
+    let (calm, _) = rush.split_once("[expect]").unwrap();
+    let storm = format!("{calm}{}", &rush[rush.find("[[fault]]").unwrap()..]);
+    let [calm, storm] = [calm, &storm].map(|workload| {
+        Bench::new(workload).passes(&["--threads", "8"]).get("writes.worst_second_p99_ms")
+    });
+    assert!(storm <= 2.0 * calm, "the boots slowed the writes from {calm} to {storm} ms");
+}

@@ -76,6 +76,23 @@ impl SmallDisk {
         Self::hold(at, "-m", &script, "of a quota: it needs root and mkfs.btrfs")
     }
 
+    pub fn btrfs(at: &Path) -> Option<Self> {
+        let script = r#"truncate -s 200M "$0.image" && mkfs.btrfs -q "$0.image" >&2 && mount -o loop "$0.image" "$0""#;
+        Self::hold(at, "-m", script, "of Btrfs: it needs root and mkfs.btrfs")
+    }
+
+    /// Mounts the disk that is `at` again, from the same device. Meanwhile other mounts take the
+    /// numbers that it has let go.
+    pub fn mount_again(&self, at: &Path) {
+        let script = r#"device=$(findmnt -no SOURCE "$0") && number=$(stat -c %d "$0") && exec 3< "$device" &&
+            while [ "$(stat -c %d "$0")" = "$number" ]; do
+                umount "$0" && mount -t tmpfs none "$0" && mount "$device" "$0" || exit
+            done"#;
+        let mut shell = Command::new("nsenter");
+        shell.args(["-m", "-t", &self.holder.pid().to_string(), "sh", "-c", script]);
+        assert!(shell.arg(at).status().unwrap().success());
+    }
+
     /// What a power cut would leave now of the disk [with a cache](Self::with_a_cache) at `of`.
     pub fn after_a_power_cut(of: &Path, at: &Path) -> Self {
         fs::copy(of.with_extension("image"), at.with_extension("image")).unwrap();
