@@ -75,6 +75,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Keepers](keepers.md) | How soon does a cell resume after all its nodes stop, and what does that cost a write? |
 | | [Zones, crashes and careless rollouts](outliving-a-zone.md) | Does a loaded cell meet its targets under each of them? |
 | | [Parking in the core](parking.md) | When does a launch resume a member, and which of its bugs does the simulator catch? |
+| | [Passing ballots on](passing-ballots.md) | Who leads if the only voter that reaches a majority has too short a log? |
 | | [A seat that must run two voters](second-launches.md) | What does a cell do if it needs both the old and the new member of one seat? |
 | | [The directories that a waiting node has left](left-directories.md) | Who remembers an old disk until its log is deleted? |
 | | [One home for each member](one-home.md) | Where may a parked member resume, and when must a node stop acking? |

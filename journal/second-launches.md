@@ -26,8 +26,7 @@ It has no port that the config names, and a firewall might block any other. So i
 
 - One's roll call may need the other's answer. First launches therefore pass roll calls on, which is safe because the cell's secret authenticates each answer.
   `two_seats_run_both_of_their_voters_one_after_the_other` fails without that.
-- If the cell needs two second launches, and one of them has a longer log than every first launch, nobody can be elected. That takes a cell of five or more which has lost all the voters that it can bear,
-  within one change of two seats. Such a cell stayed closed before, too.
+- If the cell needs two second launches, and one of them has a longer log than every first launch, a first launch [passes on their ballots](passing-ballots.md).
 
 At first it took no lock on the directory. Its tester pointed out that a recovery node takes a free lock as proof that the seat's last node has parked. With a paused supervisor, a second launch could
 outlive the first and park after that. The two now share the lock, and `no_recovery_node_starts_beside_a_second_launch_that_has_outlived_the_first` shows it.
@@ -36,4 +35,4 @@ outlive the first and park after that. The two now share the lock, and `no_recov
 
 The simulator used to excuse a cell that needed two members of one seat, and now does not. Its second launches have no links to each other or to relays. All 3,000 seeds of `struck_swaps.rs` pass, and so did 5,000 fresh seeds and 1,000 shrunk ones.
 
-We also killed the leader at 120 moments after the first of two second launches had resumed, beside another lost voter. The cell opened each time, so the missing link has yet to show.
+We also killed the leader at 120 moments after the first of two second launches had resumed, beside another lost voter. The cell opened each time.

@@ -27,4 +27,4 @@ never runs. That held in 44,314 states with a write and two terms. The model als
 
 - An activation waits about 3 s for a dead founder, and 10 s and 30 µs a volume for one whose disk hangs. Otherwise it waits for the
   slowest founder's first sync.
-- A founder that only the leader cannot hear holds it up until that link is mended, or that founder is stopped.
+- If only the leader cannot hear a founder, the others pass on its word. Nodes of release 0.7 do not.

@@ -49,6 +49,9 @@ has said that it has written. That needs no new level. The earlier worry, that a
 The test is `the_leaders_host_cannot_skip_the_wait_with_a_fast_clock`, in `crates/cell/node-core/tests/cell/unwritten_founders.rs`. It loses a second disk, and recovers. It replaces the expected failure, which asked
 the plan to do what the proof rules out. A cell that an earlier release activated keeps such a founder until a node joins on its seat.
 
-**Cost.** While the leader cannot hear a founder that the others can, the cell is not activated. It used to be after 6 s. Mend that link, or stop that founder's node, whose seat is then vacated.
+**Cost.** While the leader could not hear a founder that the others could, the cell was not activated. They now [pass its word on](Z612-an-unheard-founder-holds-up-the-activation.md).
 
 **What the tester of its fix in 0.8 tried.** The activation came beside founders that were dead (two of five), restarted, parked, or on a full disk. With a link of the leader's cut it waits as stated, also in a recovery, but the tools gave a wrong reason and no remedy (Z612).
+
+**Read again.** We followed each way to a vote with no log, and found none. A leader has synced before it campaigns or takes a handover, and a joiner before it is ready. A later leader starts from the charter's whole list of
+founders, and a founder leaves that list only by its own word or once its vote has gone in both halves of a change. What remains is a leader of an earlier release.

@@ -1,6 +1,6 @@
 # Two second launches held the longest logs, and nobody could lead
 
-Status: open, after a fix that was undone
+Status: fixed
 
 Found by: the simulator, at seed 31189418 with shrunk limits, at cf49aad6. No release had it.
 
@@ -11,8 +11,12 @@ Found by: the simulator, at seed 31189418 with shrunk limits, at cf49aad6. No re
 **What failed.** In 84e0b364, after four failed campaigns, a voter sent a candidate the rest of its log. The seed then passed, and so did a model of 5.0 million states.
 But that model has no change of voters, and the rule [forked the log](X500-a-logs-tail-let-an-evicted-voter-lead.md). A further attempt needs such a model first.
 
-**Rejected.** Passing ballots on would elect a leader that cannot reach its majority. Taking any log that ranks higher is unsafe: a later leader may have had an ack for the entry that it replaces, and commits by the index alone.
+**Rejected.** Taking any log that ranks higher is unsafe: a later leader may have had an ack for the entry that it replaces, and commits by the index alone.
 
-**Not tried.** A link between second launches would change no rule of safety.
+**Fix.** After 2 s with no leader, a voter that reaches a majority [passes on the others' ballots](../passing-ballots.md). The winner commits nothing, but it brings that voter's log up to date, which then wins.
+One cut link between ordinary launches brings the same deadlock about, and does so on release 0.7.
 
-**Test.** `known_issue_a_voter_with_a_short_log_comes_to_lead_if_it_alone_reaches_a_majority`, in `crates/mesh/tests/cell/hidden_commits.rs`, is expected to fail.
+**Tests.** `a_voter_with_a_short_log_comes_to_lead_if_it_alone_reaches_a_majority`, in `crates/cell/node-core/tests/cell/hidden_commits.rs`, was the expected failure. The simulator's are in `lab/sim/src/tests/deadlocks.rs`.
+They cut the link. None scripts the seed's own story with second launches, and that seed no longer replays.
+
+**Cost.** Two new messages at level 8. The cell has a leader about 4 s after the deadlock began, and only if the nodes involved run release 0.8.

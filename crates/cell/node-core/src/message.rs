@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::Arc;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
-use tallyguard_protocol::ids::{Hash, VolumeId};
+use tallyguard_protocol::ids::{Hash, MemberId, VolumeId};
 use tallyguard_protocol::keys::CellSecret;
 use tallyguard_protocol::parking::{FounderAnswer, PARKING_LEVEL, RollAnswer};
 use tallyguard_protocol::planted::Size;
@@ -22,6 +22,8 @@ pub const SNAPSHOT_WINDOW: usize = 8;
 pub(crate) const WINDOW: Size = Size { usual: SNAPSHOT_WINDOW, shrunk: 2 };
 /// The most records that are encoded sooner than a thread is started.
 const SMALL_PATCH: usize = 512;
+/// The level of the messages in which one voter passes on what another has said.
+pub(crate) const HEARSAY_LEVEL: u8 = 8;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct PeerMessage(pub(crate) Message);
@@ -88,6 +90,18 @@ pub(crate) enum Message {
     RollAnswer(Box<RollAnswer>),
     SpeaksFor(SpeaksFor),
     FounderAnswer(Box<EnclaveSigned<FounderAnswer>>),
+    /// Asks a voter to pass a ballot on to one that the sender does not reach.
+    BallotFor {
+        to: MemberId,
+        ballot: RaftMessage,
+    },
+    /// That ballot, from the voter that passes it on.
+    BallotFrom {
+        from: MemberId,
+        ballot: RaftMessage,
+    },
+    /// To the leader: this founder has told the sender that it has synced a checkpoint.
+    HasWritten(MemberId),
 }
 
 impl Message {
@@ -122,6 +136,7 @@ impl Message {
             | Self::RollAnswer(_)
             | Self::SpeaksFor(_)
             | Self::FounderAnswer(_) => PARKING_LEVEL,
+            Self::BallotFor { .. } | Self::BallotFrom { .. } | Self::HasWritten(_) => HEARSAY_LEVEL,
         }
     }
 }

@@ -6,7 +6,10 @@
 //! written or does later. It takes a majority's word, so no leader's host can drop a sound founder.
 
 use crate::failure_detector::FailureDetector;
+use crate::links::Links;
+use crate::message::{HEARSAY_LEVEL, Message};
 use crate::newcomers::time_to_catch_up;
+use crate::output::Output;
 use crate::state::{Change, FIRST_INDEX, Peer, State};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -16,6 +19,8 @@ use tallyguard_protocol::planted::Bug;
 
 pub(crate) struct UnwrittenFounders {
     founders: BTreeSet<MemberId>,
+    /// Those that have told us that they have written, until the activation.
+    written: BTreeSet<MemberId>,
     /// When a majority was first known to have the state.
     opened: Option<Duration>,
 }
@@ -24,17 +29,42 @@ impl UnwrittenFounders {
     pub fn new(charter: &Charter, me: MemberId) -> Self {
         let others = charter.real_founders().map(|it| it.member).filter(|&it| it != me);
         let is_kept = |_: &MemberId| !Bug::UnwrittenFounderKeepsItsVote.is_planted();
-        Self { founders: others.filter(is_kept).collect(), opened: None }
+        Self { founders: others.filter(is_kept).collect(), written: BTreeSet::new(), opened: None }
     }
 
     /// Call once a tick, after the failure detector's review.
     pub fn review(&mut self, state: &State, failure_detector: &FailureDetector) {
         let has_written = |it| failure_detector.heartbeat(it).is_some_and(|it| it.settled > 0);
         let may_vote = |it| state.is_blank() || state.membership.votes(it);
-        self.founders.retain(|&it| !state.is_active() && may_vote(it) && !has_written(it));
+        self.written.extend(self.founders.extract_if(.., |&it| has_written(it)));
+        self.written.retain(|_| !state.is_active());
+        self.founders.retain(|&it| !state.is_active() && may_vote(it));
         if state.index > FIRST_INDEX {
             self.opened.get_or_insert(failure_detector.now());
         }
+    }
+
+    /// Passes on the word of each founder that the leader does not hear. No majority would give up
+    /// such a founder, so the activation would wait for ever.
+    pub fn word_for<T>(
+        &self,
+        leader: MemberId,
+        links: &Links,
+        failure_detector: &FailureDetector,
+    ) -> impl Iterator<Item = Output<T>> {
+        let vouched = match Bug::UnwrittenFounderIsVouchedFor.is_planted() {
+            true => &self.founders,
+            false => &self.written,
+        };
+        let is_needed = move |&&founder: &&MemberId| {
+            links.blames(leader, founder) && failure_detector.level_of(leader) >= HEARSAY_LEVEL
+        };
+        vouched.iter().filter(is_needed).map(move |&it| Message::HasWritten(it).to(leader))
+    }
+
+    /// Another member has heard `founder` say that it has written.
+    pub fn take_word(&mut self, founder: MemberId) {
+        self.founders.remove(&founder);
     }
 
     /// Whether the founder's time has run out. One that is heard may be fetching a large state.

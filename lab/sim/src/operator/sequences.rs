@@ -5,7 +5,7 @@
 use super::attempt::{Attempt, Lie};
 use crate::calm::CALM_TIMEOUT;
 use crate::hard::Hard;
-use crate::mesh::{Death, NodeId, Process};
+use crate::mesh::{Cut, Death, NodeId, Process};
 use crate::rng::ms;
 use crate::tests::scenarios::{leader, quiet_world_of, quiet_world_with_spares, votes};
 use crate::world::{Checked, World};
@@ -226,25 +226,41 @@ fn an_idle_cell_writes_its_last_marks_and_falls_quiet() -> Checked {
 }
 
 /// A successor's founder has a disk that never finishes a write. Later another's disk is lost.
+fn lose_a_disk_beside_an_unwritten_founder(seed: u64, has_a_cut_link: bool) -> Checked {
+    let mut world = quiet_world_of(3, seed, ms(200))?;
+    world.run_for(ms(200))?;
+    world.lose_power()?;
+    let first = world.rng.within(0..3);
+    let [unwritten, lost] = [0, 1].map(|turn| (first + turn) % 3);
+    let back_at = world.now + 2 * CALM_TIMEOUT;
+    world.cells[0].machines[unwritten].stalled_until = back_at;
+    let mut attempt = world.full_attempt(0);
+    if has_a_cut_link {
+        // Or the successor would wait for that log.
+        attempt.lies.insert(unwritten, Lie::Empty);
+        world.cells[0].cuts.insert((unwritten, lost), Cut { until: back_at, holds: false });
+    }
+    world.recover_by(attempt)?;
+    assert!(world.is_activated(0));
+    world.start_traffic(ms(500));
+    world.run_for(ms(500))?;
+    world.lose_power()?;
+    world.run_for(back_at - world.now)?;
+    let lies = [(lost, Lie::Empty), (unwritten, Lie::Empty)].into();
+    world.recover_by(Attempt { lies, ..world.full_attempt(0) })?;
+    world.finish()
+}
+
 #[test]
 fn a_disk_is_lost_after_a_founder_has_died_before_its_first_write() {
     holds_unless(Bug::UnwrittenFounderKeepsItsVote, "too few logs", |seed| {
-        let mut world = quiet_world_of(3, seed, ms(200))?;
-        world.run_for(ms(200))?;
-        world.lose_power()?;
-        let first = world.rng.within(0..3);
-        let [unwritten, lost] = [0, 1].map(|turn| (first + turn) % 3);
-        let machine = &mut world.cells[0].machines[unwritten];
-        machine.stalled_until = world.now + 2 * CALM_TIMEOUT;
-        let back_at = machine.stalled_until;
-        world.recover_by(world.full_attempt(0))?;
-        assert!(world.is_activated(0));
-        world.start_traffic(ms(500));
-        world.run_for(ms(500))?;
-        world.lose_power()?;
-        world.run_for(back_at - world.now)?;
-        let lies = [(lost, Lie::Empty), (unwritten, Lie::Empty)].into();
-        world.recover_by(Attempt { lies, ..world.full_attempt(0) })?;
-        world.finish()
+        lose_a_disk_beside_an_unwritten_founder(seed, false)
+    });
+}
+
+#[test]
+fn no_follower_says_that_such_a_founder_has_written_to_a_leader_that_cannot_hear_it() {
+    holds_unless(Bug::UnwrittenFounderIsVouchedFor, "too few logs", |seed| {
+        lose_a_disk_beside_an_unwritten_founder(seed, true)
     });
 }

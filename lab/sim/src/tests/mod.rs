@@ -4,6 +4,8 @@
 #[cfg(debug_assertions)]
 mod bad_disks;
 #[cfg(debug_assertions)]
+mod deadlocks;
+#[cfg(debug_assertions)]
 mod excuses;
 #[cfg(debug_assertions)]
 mod healing;

@@ -32,6 +32,15 @@ const KINDS: [MessageType; 9] = [
 ];
 
 impl RaftMessage {
+    /// Whether it asks for a vote or a pre-vote, or answers that.
+    pub fn is_a_ballot(&self) -> bool {
+        use MessageType::{MsgRequestPreVote, MsgRequestPreVoteResponse};
+        use MessageType::{MsgRequestVote, MsgRequestVoteResponse};
+        let kinds =
+            [MsgRequestPreVote, MsgRequestPreVoteResponse, MsgRequestVote, MsgRequestVoteResponse];
+        KINDS.get(usize::from(self.kind)).is_some_and(|kind| kinds.contains(kind))
+    }
+
     pub(super) fn from_raft(message: eraftpb::Message) -> Option<Self> {
         Some(Self {
             kind: KINDS.iter().position(|&kind| kind == message.msg_type)? as u8,

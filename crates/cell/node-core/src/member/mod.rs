@@ -1,6 +1,7 @@
 //! A node that holds the cell's secret: a learner, a voter or the leader.
 
 mod admin;
+mod ballots;
 mod last_batch;
 mod order_turns;
 mod peer_help;
@@ -60,6 +61,7 @@ pub(crate) struct Member<T> {
     pub write_path: WritePath<T>,
     serves: bool,
     touch: touch::Touch,
+    ballots: ballots::Ballots,
     proposals: Proposals,
     /// The number of the last submission of our own that we have sent.
     last_submitted: u64,
@@ -81,7 +83,7 @@ pub(crate) struct Member<T> {
     change_due_since: Option<Duration>,
     sync_probe: SyncProbe,
     disk_trial: Option<DiskTrial>,
-    unwritten_founders: UnwrittenFounders,
+    pub unwritten_founders: UnwrittenFounders,
     /// What it made of newcomers and of the other voters at the last tick.
     opinions: Vec<Opinion>,
     admin_proposals: AdminProposals,
@@ -125,6 +127,7 @@ impl<T> Member<T> {
             write_path: WritePath::new(me),
             serves: false,
             touch: Default::default(),
+            ballots: Default::default(),
             proposals: Proposals::default(),
             last_submitted: 0,
             links: Links::default(),
@@ -230,6 +233,7 @@ impl<T> Member<T> {
         retention: Retention,
         out: &mut Vec<Output<T>>,
     ) {
+        let first_output = out.len();
         self.review_voter_stops(now, failure_detector, out);
         self.apply_committed(APPLY_STEP.get(), |_| true, now, failure_detector, out);
         self.admin_proposals
@@ -257,6 +261,7 @@ impl<T> Member<T> {
             let hearing = self.hearing(failure_detector);
             self.consensus.tick(others_are_heard && !self.leader_watch.is_busy(), hearing);
             self.review_links_and_leader(now, failure_detector);
+            self.review_ballots(now);
             self.review_snapshot_source(failure_detector, out);
             self.do_chores(now, failure_detector, out);
             self.review_return(failure_detector, out);
@@ -313,6 +318,7 @@ impl<T> Member<T> {
         );
         self.compare_progress(now, failure_detector, out);
         self.consensus.write_overdue_marks(now, out);
+        self.send_ballots_round(first_output, now, failure_detector, out);
     }
 
     pub fn hear_mark(&mut self, from: MemberId, mark: u64, now: Duration) {
@@ -432,12 +438,15 @@ impl<T> Member<T> {
         self.failing_voters.review(state, failure_detector, &self.links);
         self.opinions.extend(self.failing_voters.opinions());
         self.unwritten_founders.review(state, failure_detector);
+        if let Some(leader) = self.consensus.leader() {
+            out.extend(self.unwritten_founders.word_for(leader, &self.links, failure_detector));
+        }
         if !self.forgot_predecessors && self.has_succeeded_them(failure_detector) {
             self.forgot_predecessors = true;
             out.push(Output::ForgetPredecessors);
         }
-        self.consensus
-            .note_majority(failure_detector.silence_of_majority(&state.membership) < DEAF);
+        let hears_a_majority = failure_detector.silence_of_majority(&state.membership) < DEAF;
+        self.consensus.note_majority(hears_a_majority || self.ballots.excuse_a_leader(now));
         if self.consensus.leads() {
             match (Reconciler {
                 me: self.me,

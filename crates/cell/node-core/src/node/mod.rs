@@ -251,6 +251,7 @@ impl<T> Node<T> {
             Message::MarkedHeartbeat { heartbeat, links, mark } => {
                 return self.hear(from, heartbeat, links, Some(mark));
             }
+            Message::BallotFrom { from, .. } if !self.may_hear_of(from) => return,
             _ => {}
         }
         if matches!(&message, Message::Heartbeat(heartbeat) if self.failure_detector.is_roll_call(from, heartbeat))
@@ -288,6 +289,14 @@ impl<T> Node<T> {
             _ if !self.failure_detector.is_insider(from) => {}
             Message::Raft(_) if Bug::CatchesUpBeforeRaft.is_planted() && me.is_catching_up() => {}
             Message::Raft(message) => me.consensus.receive(from, message, self.now),
+            Message::BallotFor { to, ballot } => self.out.extend(me.pass_ballot_on(
+                (from, to),
+                ballot,
+                self.now,
+                &self.failure_detector,
+            )),
+            Message::BallotFrom { from, ballot } => me.take_passed_ballot(from, ballot, self.now),
+            Message::HasWritten(founder) => me.unwritten_founders.take_word(founder),
             Message::Snapshot(part) => me.consensus.receive_snapshot(from, part, &mut self.out),
             Message::WantOutline(name) => {
                 self.out.extend(me.consensus.outline_snapshot(from, name))

@@ -44,6 +44,12 @@ impl<T> Node<T> {
         })
     }
 
+    /// Whether another may speak for `member` to us. The other may not know of a revocation yet.
+    pub(super) fn may_hear_of(&self, member: MemberId) -> bool {
+        let holder = self.stage.cell().and_then(|(_, state)| state.membership.members.get(&member));
+        holder.is_some_and(|holder| !self.must_cut_off(&holder.peer))
+    }
+
     /// Call after each poll. The one that applies a revocation still sends its messages, so that
     /// all its peers, the revoked one too, can learn that the order has committed.
     pub(super) fn cut_off_revoked(&mut self, out: &mut Vec<Output<T>>) {

@@ -164,26 +164,55 @@ fn a_stalled_disk_that_its_node_does_not_report_keeps_no_seat_empty() {
     }
 }
 
-/// Expected to fail. Two second launches are linked like this: each lacks the other's vote, and
-/// neither votes for a shorter log.
+/// Of five voters, the leader and another are lost. The first that it returns has a link to each of
+/// the other two, which have none between them. Two second launches are linked like this.
+fn split_round_a_middle(cell: &mut Cell, is_short: bool) -> [MemberId; 3] {
+    let old = cell.leader().unwrap();
+    let [left, right, middle, lost] = cell.followers().try_into().unwrap();
+    let ways =
+        [(old, middle), (old, lost), (left, old), (right, old), (left, right), (right, left)];
+    ways.into_iter().for_each(|(from, to)| _ = cell.take_held(from, to));
+    if is_short {
+        let (caller, command) = (cell.caller("v"), claim(Record::UNBORN));
+        cell.node(old).node.request(authenticated(Request { caller, serial: 0, command }), ());
+    }
+    cell.run(10);
+    cell.kill(old);
+    cell.kill(lost);
+    [middle, left, right]
+}
+
+/// Each of the others lacks a vote, and neither votes for a shorter log.
 #[test]
-#[should_panic = "with a short log: true"]
-fn known_issue_a_voter_with_a_short_log_comes_to_lead_if_it_alone_reaches_a_majority() {
+fn a_voter_with_a_short_log_comes_to_lead_if_it_alone_reaches_a_majority() {
     for is_short in [false, true] {
         let mut cell = Cell::found(5, 0);
-        let old = cell.leader().unwrap();
-        let [left, right, middle, lost] = cell.followers().try_into().unwrap();
-        let ways =
-            [(old, middle), (old, lost), (left, old), (right, old), (left, right), (right, left)];
-        ways.into_iter().for_each(|(from, to)| _ = cell.take_held(from, to));
-        if is_short {
-            let (caller, command) = (cell.caller("v"), claim(Record::UNBORN));
-            cell.node(old).node.request(authenticated(Request { caller, serial: 0, command }), ());
-        }
-        cell.run(10);
-        cell.kill(old);
-        cell.kill(lost);
+        let [middle, ..] = split_round_a_middle(&mut cell, is_short);
         cell.run(10_000);
         assert_eq!(cell.leader(), Some(middle), "with a short log: {is_short}");
+        cell.written_volume("a");
+    }
+}
+
+/// Its winner could commit nothing, so no host may bring it about while others could still win.
+#[test]
+fn fast_clocks_bring_about_no_early_election_by_ballots_that_are_passed_on() {
+    let mut cell = Cell::found(5, 0);
+    let [middle, left, right] = split_round_a_middle(&mut cell, true);
+    let term = cell.node(right).node.status().term;
+    [middle, left].into_iter().for_each(|it| cell.node(it).clock_rate = 4);
+    cell.run(1900);
+    assert_eq!(cell.node(left).node.status().term, term);
+}
+
+#[test]
+fn voters_of_release_0_7_are_sent_no_ballot_to_pass_on() {
+    let mut cell = Cell::found_at(7, 5, 0);
+    let [middle, left, _] = split_round_a_middle(&mut cell, true);
+    cell.take_held(left, middle);
+    for _ in 0..500 {
+        assert!(cell.held.values().flatten().all(|message| message.level() <= 7));
+        cell.pass_on(left, middle, usize::MAX);
+        cell.run(10);
     }
 }

@@ -132,8 +132,7 @@ fn a_founder_that_dies_after_the_activation_is_never_vacated() {
 }
 
 #[test]
-#[should_panic = "NotLeader"]
-fn known_issue_a_cell_is_activated_though_its_leader_cannot_hear_one_founder() {
+fn a_cell_is_activated_though_its_leader_cannot_hear_one_founder() {
     let (mut cell, others) = opening(3);
     let first = cell.charter().body.bootstrap_node;
     let link = (cell.node(others[0]).seat, cell.node(first).seat);

@@ -47,10 +47,10 @@ pub(super) enum SeatReport {
 
 use SeatReport::*;
 
-/// No time ends that wait, and the leader answers an activation as if it did not lead.
-pub(crate) const IF_A_FOUNDER_IS_UNHEARD: &str = "The leader also refuses the activation for as long \
-    as it cannot hear a founder that the others hear. If `tallyguard status` notes such a link, \
-    mend it, or stop the node of that one founder";
+/// Nodes of release 0.7 pass on no founder's word, and no time ends the wait for it.
+pub(crate) const IF_A_FOUNDER_IS_UNHEARD: &str = "The leader also refuses the activation while only \
+    nodes of an earlier release hear one of the founders. If `tallyguard status` notes such a cut \
+    link, mend it, or stop the node of that one founder";
 
 impl SeatReport {
     pub fn of(probe: &Probe) -> Self {
