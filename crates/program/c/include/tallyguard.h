@@ -925,7 +925,8 @@ enum tg_code tg_port_listen(struct tg_port *port,
 
 /**
  * Makes a queue for the tg_start functions. A program may have any number, such as one for each
- * event loop. Calls take effect, and end, in the order in which a thread starts them.
+ * event loop. Calls take effect in the order in which a thread starts them. They end in that order too,
+ * except that a read which waits for a large volume's disk may end after later calls.
  */
 TG_MUST_USE
 enum tg_code tg_queue_new(struct tg_volume *volume,

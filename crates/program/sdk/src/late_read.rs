@@ -60,11 +60,13 @@ impl<T: Send + 'static> LateRead<T> {
     /// For the call that has `ticket`, with the function that takes what was read.
     #[allow(clippy::type_complexity, reason = "an `impl` type can have no alias")]
     pub fn new(
+        driver: &Arc<Driver>,
         ticket: Ticket,
-    ) -> (Self, impl FnOnce(&Arc<Driver>, LateResult<T>) -> LookupEnd + Send) {
+    ) -> (Self, impl FnOnce(&Arc<Driver>, LateResult<T>) -> LookupEnd + Send + use<T>) {
         let (progress, result) = (ReadProgress::new(), Arc::new(Mutex::new(None)));
-        let (shared, slot) = (progress.clone(), result.clone());
+        let (shared, slot, in_flight) = (progress.clone(), result.clone(), driver.begin_a_read());
         let finish = move |driver: &Arc<Driver>, read| {
+            let _in_flight = in_flight;
             shared.ending(driver.confirming(read, ticket).map(|(result, ticket)| {
                 *lock(&slot) = Some(result);
                 ticket
@@ -79,7 +81,7 @@ impl<T: Send + 'static> LateRead<T> {
         ticket: Ticket,
         read: impl FnOnce(&Arc<Driver>) -> Result<T, Error> + Send + 'static,
     ) -> Self {
-        let ((late, finish), own) = (Self::new(ticket), driver.clone());
+        let ((late, finish), own) = (Self::new(driver, ticket), driver.clone());
         driver.read_on_pool(move || {
             let end = finish(&own, read(&own).map(|result| Box::new(|| result) as _));
             drop(own);

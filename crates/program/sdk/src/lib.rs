@@ -60,6 +60,7 @@ mod prefetch;
 #[allow(unsafe_code)]
 mod process;
 mod recovery_watch;
+mod reserved;
 mod scan;
 mod segment;
 mod signals;
@@ -97,8 +98,11 @@ pub use os::{
 pub use pending::{CallWatch, Pending, writes_of_this_thread};
 pub use prefetch::Prefetch;
 pub use process::check_process;
+#[doc(hidden)]
+pub use reserved::ReservedWrite;
 pub use scan::{Pairs, ScanPage};
 pub use segment::{BlockAddress, BlockSource, ReadFailure, SegmentSizes, SharedValue};
+#[doc(hidden)]
 pub use snapshot::VolumeSnapshot;
 pub use spill_limits::SpillLimits;
 pub use standby::{Standby, StandbyControl};

@@ -65,13 +65,14 @@ impl Driver {
             Err(error) => return Pending::read(self, Err(error)),
         };
         if thread == MissThread::Callers {
+            let _in_flight = runs.is_layered().then(|| self.begin_a_read());
             let found = runs.find(self.reader_of(&runs), key).map(copy_value).map_err(Error::from);
             return Pending::read(self, self.confirming(found, ticket));
         }
         if let Ok(found) = runs.find(self.reader_of(&runs).without_waiting(), key) {
             return self.answer_with(found, ticket);
         }
-        let (late, finish) = LateRead::new(ticket);
+        let (late, finish) = LateRead::new(self, ticket);
         self.look_up_later(MissedLookup {
             runs,
             key: Wiped(key.to_vec()),
@@ -91,7 +92,7 @@ impl Driver {
         if !is_long(found.as_ref().and_then(|page| page.first()?.value)) {
             return Pending::read(self, Ok((Ok(copy_value(found)), ticket)));
         }
-        let (late, finish) = LateRead::new(ticket);
+        let (late, finish) = LateRead::new(self, ticket);
         finish(self, Ok(copy_later(found)))();
         Pending::late(self, ticket, late)
     }
@@ -168,7 +169,10 @@ impl Driver {
             layered(&View::new(&store, reader), range)
         };
         match thread {
-            MissThread::Callers => Pending::read(self, self.confirming(read(self), ticket)),
+            MissThread::Callers => {
+                let _in_flight = self.begin_a_read();
+                Pending::read(self, self.confirming(read(self), ticket))
+            }
             MissThread::Pool => Pending::late(self, ticket, LateRead::start(self, ticket, read)),
         }
     }

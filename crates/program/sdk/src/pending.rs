@@ -122,12 +122,6 @@ impl<T, E: From<Error>> Pending<T, E> {
         }
     }
 
-    /// For the SQLite adapter: whether the volume has taken this call as a write, and so shows it already.
-    #[doc(hidden)]
-    pub fn has_written(&self) -> bool {
-        self.call.as_ref().is_some_and(|(_, ticket)| ticket.changes_volume())
-    }
-
     /// For the C library's queues, which hold a call until the program takes its result.
     #[doc(hidden)]
     pub fn watch(&self) -> CallWatch {
@@ -149,6 +143,14 @@ impl CallWatch {
     /// If it has not, `waker` is woken when it does.
     pub fn has_ended(&self, waker: &Waker) -> bool {
         poll_outcome(self.call.as_ref(), self.progress.as_ref(), waker).is_ready()
+    }
+
+    /// Whether it has its confirmation, and still reads the disk. Later calls may then end before it.
+    pub fn is_late(&self, waker: &Waker) -> bool {
+        self.progress.as_ref().is_some_and(|progress| {
+            matches!(poll_outcome(self.call.as_ref(), None, waker), Poll::Ready(Ok(_)))
+                && progress.poll(waker).is_pending()
+        })
     }
 
     /// Blocks this thread on `result`, which ends when this call does.

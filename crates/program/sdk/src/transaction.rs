@@ -3,7 +3,6 @@
 use crate::changes::Changes;
 use crate::segment::SegmentReader;
 use crate::store::Store;
-use crate::wiped::Wiped;
 use crate::{Error, View};
 use std::ops::Deref;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -40,13 +39,7 @@ impl<'a> Transaction<'a> {
         self.set(key.as_ref(), Some(value.as_ref()))
     }
 
-    /// For the SQLite adapter, which has many pages to give. `value` is erased, and is not copied.
-    #[doc(hidden)]
-    pub fn put_owned(&mut self, key: &[u8], value: Vec<u8>) -> Result<(), Error> {
-        self.0.changes.put_owned(key, Wiped(value))
-    }
-
-    /// For the SQLite adapter, which deletes a row by putting zeros in its page.
+    /// For the mount, which deletes by writes that may keep their values' lengths.
     #[doc(hidden)]
     pub fn mark_as_deletion(&mut self) {
         self.0.changes.erases = true;

@@ -107,17 +107,22 @@ impl Volume {
         Pending::write(&self.driver, taken, has_refusal, |it, counter| it.counter = counter)
     }
 
-    /// For the SQLite adapter, on whose keys no unlocked transaction depends. So it waits for none:
-    /// such a body may need an interpreter's lock, whose holder may wait for SQLite's.
-    /// `body` runs under the lock, so it can read no segment.
+    /// For the SQLite adapter. See [`Options::timeout`].
     #[doc(hidden)]
-    pub fn transact_reserved(
-        &self,
-        body: impl FnOnce(&mut Transaction<'_>) -> Result<(), Error>,
-    ) -> Pending<()> {
-        self.driver.spin_while_locked();
-        let step = |()| self.driver.step(|state| state.instance.transact(body));
-        Pending::new(&self.driver, self.driver.turn.check_outside().and_then(step), |_, _| ())
+    pub fn timeout(&self) -> std::time::Duration {
+        self.driver.timeout
+    }
+
+    /// For the SQLite adapter: how many bytes of writes wait for their turn at the disk.
+    #[doc(hidden)]
+    pub fn backlog_bytes(&self) -> Result<usize, Error> {
+        self.driver.lock()?.instance.backlog_bytes()
+    }
+
+    /// For the SQLite adapter. It stands for a [`Self::confirm`] whose call has already run out of time.
+    #[doc(hidden)]
+    pub fn failed_confirmation(&self, cause: Error) -> Pending<()> {
+        Pending::read(&self.driver, Err(cause))
     }
 
     /// For the SQLite adapter. It stands for a write that `cause` has refused, and so ends the instance
@@ -216,6 +221,14 @@ impl Volume {
             self.driver.ask_for_room();
         }
         self.driver.lock()?.instance.room_for_writes()
+    }
+
+    /// For the SQLite adapter, before a write that the program has not asked for. It is [`Self::room_on_disk`], and
+    /// knows of a quota even if this launch has not written.
+    #[doc(hidden)]
+    pub fn room_within_any_quota(&self) -> Result<usize, Error> {
+        self.driver.tell(|state| state.instance.find_quotas());
+        self.room_on_disk()
     }
 
     /// Sets `key` to `value`, and resolves to the write's counter.
@@ -363,7 +376,10 @@ impl Volume {
     }
 
     fn finish(self, how: fn(&mut Instance) -> Result<Ticket, Error>) -> Pending<()> {
-        let taken = self.driver.step_as_writer(|state| how(&mut state.instance));
+        let taken = self.driver.step_as_writer(|state| {
+            self.driver.await_the_reads(state);
+            how(&mut state.instance)
+        });
         Pending::new(&self.driver, taken.map(|ticket| (Ok(()), ticket)), |_, _| ())
     }
 }

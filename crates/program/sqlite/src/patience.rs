@@ -1,12 +1,17 @@
-//! How long a connection's calls wait for a lock, and whether they are to stop.
+//! How long a connection's calls wait for a lock or the volume, and whether they are to stop.
 
+use crate::mutex::lock;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
+use tallyguard_sdk::Error;
 
 #[derive(Default)]
 pub struct Patience {
     timeout_ms: AtomicU64,
     is_interrupted: AtomicBool,
+    /// How a write of this call has timed out. The call then waits for the volume no more.
+    expiry: Mutex<Option<Error>>,
 }
 
 impl Patience {
@@ -20,6 +25,14 @@ impl Patience {
 
     pub fn is_interrupted(&self) -> bool {
         self.is_interrupted.load(Relaxed)
+    }
+
+    pub fn expiry(&self) -> Option<Error> {
+        lock(&self.expiry).clone()
+    }
+
+    pub fn set_expiry(&self, expiry: Option<Error>) {
+        *lock(&self.expiry) = expiry;
     }
 
     /// Returns what it was.

@@ -74,7 +74,8 @@ impl tg_completion {
 }
 
 /// Makes a queue for the tg_start functions. A program may have any number, such as one for each
-/// event loop. Calls take effect, and end, in the order in which a thread starts them.
+/// event loop. Calls take effect in the order in which a thread starts them. They end in that order too,
+/// except that a read which waits for a large volume's disk may end after later calls.
 #[must_use]
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn tg_queue_new(

@@ -6,6 +6,7 @@
 mod blocks;
 mod host;
 mod idle_alarm;
+mod in_flight;
 mod jobs;
 mod joining;
 mod lateness;
@@ -60,7 +61,7 @@ pub(crate) struct Driver {
     offer: ReadOffer,
     read_aids: OnceLock<Box<ReadAids>>,
     cache_bytes: usize,
-    timeout: Duration,
+    pub timeout: Duration,
     pub may_spill: bool,
     /// None if the program keeps its own files.
     disk: Option<Arc<dyn Disk>>,

@@ -1,6 +1,7 @@
 //! Reading a large volume: a call takes a snapshot under the lock, and reads the disk outside it.
 
 use super::blocks::DiskReaders;
+use super::in_flight::ReadsInFlight;
 use super::misses::MissQueue;
 use super::pool::ReadPool;
 use super::{Driver, DriverState};
@@ -24,6 +25,7 @@ pub(super) struct ReadAids {
     pool: ReadPool,
     pub disk: DiskReaders,
     pub misses: MissQueue,
+    pub in_flight: ReadsInFlight,
 }
 
 /// A snapshot that is wiped when its instance ends, though its holder keeps it.
@@ -59,6 +61,7 @@ impl Driver {
             pool: ReadPool::default(),
             disk: DiskReaders::default(),
             misses: MissQueue::default(),
+            in_flight: ReadsInFlight::default(),
         };
         self.read_aids.get_or_init(|| Box::new(new()))
     }
@@ -119,6 +122,7 @@ impl Driver {
             }
         }
         let (store, ticket) = self.take_read(Store::clone)?;
+        let _in_flight = self.begin_a_read();
         self.confirming(self.show(store, body), ticket)
     }
 

@@ -7,6 +7,15 @@ use crate::segment::{BlockSource, SegmentReader};
 use crate::store::Store;
 use crate::{Error, Transaction, View};
 
+/// Whether a full backlog turns a write away.
+#[doc(hidden)]
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum BacklogRule {
+    Bounded,
+    /// For the removal of what nobody else will remove. Its sender bounds how many are in flight.
+    Exempt,
+}
+
 impl Instance {
     /// Runs a transaction now. Its result, even an `Err`, may be used only if the ticket succeeds.
     /// It fails if it needs a segment: see [`Self::transact_through`].
@@ -39,21 +48,49 @@ impl Instance {
         &mut self,
         ran: Result<(T, Changes), E>,
     ) -> Result<(Result<T, E>, Ticket), Error> {
-        self.taking_writes()?;
-        let result = ran.and_then(|(value, changes)| {
-            self.admit(changes.entries(), changes.erases)?;
+        match ran {
+            Ok((value, mut changes)) => {
+                let (taken, ticket) =
+                    self.commit_or_keep(&mut changes, BacklogRule::Bounded, &mut || ())?;
+                Ok((taken.map(|()| value).map_err(E::from), ticket))
+            }
+            Err(error) => {
+                self.taking_writes(BacklogRule::Bounded)?;
+                Ok((Err(error), self.take_call(CallKind::Read)?))
+            }
+        }
+    }
+
+    /// The same, and leaves `changes` as they are unless they are taken.
+    pub(crate) fn commit_or_keep(
+        &mut self,
+        changes: &mut Changes,
+        backlog: BacklogRule,
+        when_taken: &mut dyn FnMut(),
+    ) -> Result<(Result<(), Error>, Ticket), Error> {
+        self.taking_writes(backlog)?;
+        let result = self.admit(changes.entries(), changes.erases).and_then(|()| {
             let (owner, bare) = self.serving()?;
-            Ok((value, owner.commit(changes, bare)))
+            when_taken();
+            Ok(owner.commit(std::mem::take(changes), bare))
         });
-        let wrote = matches!(result, Ok((_, true)));
+        let kind = if matches!(result, Ok(true)) { CallKind::Write } else { CallKind::Read };
         self.begin_to_make_room();
-        let ticket = self.take_call(if wrote { CallKind::Write } else { CallKind::Read })?;
-        Ok((result.map(|(value, _)| value), ticket))
+        Ok((result.map(drop), self.take_call(kind)?))
+    }
+
+    pub(crate) fn backlog_bytes(&mut self) -> Result<usize, Error> {
+        Ok(self.serving()?.0.log.backlog_bytes())
+    }
+
+    /// How many the disk has ended.
+    pub(crate) fn disk_operations(&self) -> u64 {
+        self.disk_waits.ended
     }
 
     /// Like [`Self::transact`] with a body that only makes `change`, which is then not copied first.
     pub(crate) fn set(&mut self, change: KeyChange) -> Result<(Result<(), Error>, Ticket), Error> {
-        self.taking_writes()?;
+        self.taking_writes(BacklogRule::Bounded)?;
         let fits = self.admit(std::iter::once(change), false);
         let (owner, bare) = self.serving()?;
         let result = fits.map(|()| owner.commit_one(change, bare));
@@ -116,6 +153,6 @@ impl Instance {
 
     /// The same, unless a write would be turned away.
     pub(crate) fn store_to_change(&mut self) -> Result<&Store, Error> {
-        Ok(&self.taking_writes()?.0.store)
+        Ok(&self.taking_writes(BacklogRule::Bounded)?.store)
     }
 }

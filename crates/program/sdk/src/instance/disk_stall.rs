@@ -13,12 +13,14 @@ pub(super) struct DiskWaits {
     /// For how many ticks each lane's operation has been outstanding.
     ages: [Option<u32>; 3],
     owes_a_report: bool,
+    /// How many operations have ended.
+    pub ended: u64,
 }
 
 impl DiskWaits {
     pub fn new(has_copies: bool, timeout: Duration) -> Self {
         let patience = (timeout.div_duration_f64(TICK) as u32).clamp(1, TICKS_IN_A_SECOND);
-        Self { has_copies, patience, ages: [None; 3], owes_a_report: false }
+        Self { has_copies, patience, ages: [None; 3], owes_a_report: false, ended: 0 }
     }
 
     pub fn begin(&mut self, lane: Lane) {
@@ -27,6 +29,7 @@ impl DiskWaits {
 
     pub fn end(&mut self, lane: Lane) {
         self.ages[lane as usize] = None;
+        self.ended += 1;
     }
 
     fn longest(&self) -> u32 {

@@ -47,6 +47,14 @@ impl Instance {
         }
     }
 
+    /// A close or a destroy does not end while there are any. Each that ends counts as its disk's progress.
+    pub(crate) fn note_reads_in_flight(&mut self, are_any: bool) {
+        if let Some((layers, ..)) = self.layers() {
+            layers.has_reads_in_flight = are_any;
+            self.note_disks_progress();
+        }
+    }
+
     /// A read has found this segment damaged or missing. The disk is told, unless a successor removed it.
     pub fn segment_failed(&mut self, file: FileName) {
         if let Some((layers, _, bare)) = self.layers() {

@@ -46,6 +46,7 @@ mod segment_check;
 mod survey;
 
 pub(crate) use bare::BareInstance;
+pub use calls::BacklogRule;
 pub(crate) use claimant::Claimant;
 pub use layered::HeldState;
 pub use layers::{DoneJob, VolumeJob};
@@ -466,15 +467,15 @@ impl Instance {
         }
     }
 
-    fn taking_writes(&mut self) -> Result<(&mut ServingStore, &mut BareInstance), Error> {
-        let (owner, bare) = self.serving()?;
+    fn taking_writes(&mut self, backlog: BacklogRule) -> Result<&mut ServingStore, Error> {
+        let owner = self.serving()?.0;
         if owner.healing.as_ref().is_some_and(|healing| healing.lacks_room) {
             return Err(Error::Unavailable(Stall::NoRoomToHeal));
         }
-        if owner.log.backlog_bytes() >= MAX_BACKLOG {
+        if backlog == BacklogRule::Bounded && owner.log.backlog_bytes() >= MAX_BACKLOG {
             return Err(Error::Unavailable(Stall::Backlog));
         }
-        Ok((owner, bare))
+        Ok(owner)
     }
 
     fn ask_disk(&mut self, op: Option<DiskOp>) {

@@ -37,6 +37,10 @@ impl Instance {
             && self.take_room_request()
     }
 
+    pub(crate) fn find_quotas(&mut self) {
+        self.room().into_iter().for_each(|room| room.must_find_quotas = true);
+    }
+
     /// About how many bytes of new keys would be admitted. It leaves some for the zeros ahead of a log.
     pub(crate) fn room_for_writes(&mut self) -> Result<usize, Error> {
         let owner = self.serving()?.0;

@@ -546,17 +546,16 @@ fn gets_that_miss_together_share_their_reads_and_each_fails_by_itself() {
     assert_eq!(get_all()[..30], [const { Err(Code::Unavailable) }; 30]);
 }
 
-/// With three copies the links end with the close, and such a read then fails.
+/// With three copies the links end with the close, and such a read would then fail.
 #[test]
-#[should_panic = "the close has not waited"]
-fn known_issue_a_close_waits_for_the_reads_in_flight() {
+fn a_close_waits_for_the_reads_in_flight() {
     let (_mesh, disk, volume) = spilled(0);
     disk.hold();
     let got = volume.get("a");
     disk.wait_for(1);
     let (tell, told) = std::sync::mpsc::channel();
     let closer = thread::spawn(move || tell.send(volume.close().wait().is_ok()));
-    let closed_early = told.recv_timeout(Duration::from_secs(25)).ok();
+    let closed_early = told.recv_timeout(Duration::from_secs(2)).ok();
     disk.change(|reads| reads.are_held = false);
     closer.join().unwrap().unwrap();
     assert_eq!(closed_early, None, "the close has not waited");

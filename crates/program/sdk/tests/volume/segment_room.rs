@@ -1,6 +1,6 @@
 //! How much of a roomy disk a volume with segments takes, and how long its writes wait to keep that low.
 
-use crate::rig::{OPTIONS, Rig};
+use crate::rig::{Event, OPTIONS, Rig};
 use crate::spills::{assert_no_file_is_left_over, is_of_a_merge, spilling_rig};
 use tallyguard_sdk::{SpillLimits, TICK};
 
@@ -60,6 +60,38 @@ fn updates_that_outrun_merges_leave_room_for_the_reserve_within_twice_the_data()
     let mut writer = SpreadWriter::filled(0);
     (0..2 * KEYS).for_each(|_| writer.write());
     assert!(writer.peak < 1.85, "{}", writer.peak);
+}
+
+/// How many syncs follow each other while twelve tables are loaded, if each takes two ticks.
+fn syncs_in_a_row(capacity: Option<usize>) -> usize {
+    let mut rig = spilling_rig(0);
+    // As in real volumes, a table has sixteen of the smallest segments.
+    rig.options.spills = SpillLimits::scaled_to(TABLE_BYTES);
+    rig.options.spills.sizes.least_segment = TABLE_BYTES / 16;
+    (rig.options.spills.sizes.piece, rig.capacity) = (TABLE_BYTES / 32, capacity);
+    let (owner, mut syncs) = (rig.boot(0).unwrap(), 0);
+    let value = "v".repeat(TABLE_BYTES / 64);
+    for round in 0..24 {
+        let keys = (0..32).map(|key| format!("{round:02}{key:02}"));
+        let last = keys.map(|key| rig.start_put(owner, &key, &value)).last().unwrap();
+        while rig.instance(owner).outcome(&last).is_none() {
+            while rig.step_where(|event| !matches!(event, Event::Sync(..))) {}
+            (0..2).for_each(|_| rig.instance(owner).tick());
+            let outstanding = rig.programs[owner].events.len();
+            (0..outstanding)
+                .for_each(|_| _ = rig.step_where(|event| matches!(event, Event::Sync(..))));
+            syncs += 1;
+        }
+        rig.wait(owner, last).unwrap();
+    }
+    assert_eq!(rig.overflows, 0);
+    syncs
+}
+
+#[test]
+fn where_syncs_are_slow_and_room_is_ample_a_table_takes_few_of_them() {
+    let (ample, tight) = (syncs_in_a_row(None), syncs_in_a_row(Some(18 * TABLE_BYTES)));
+    assert!(ample < 12 * 12 && tight > ample, "{ample}, {tight}");
 }
 
 /// Returns what the files take once the read has ended, and the merges with it.

@@ -278,8 +278,8 @@ impl Connection {
     }
 
     /// Stops the call that another thread or a function is in: its running statement, or its wait
-    /// for the write lock. It also stops a query whose rows are still to be fetched. It never ends a wait
-    /// for the mesh.
+    /// for the write lock or for room. It also stops a query whose rows are still to be fetched. It never
+    /// ends a wait for the mesh.
     pub fn interrupt(&self) {
         self.shared.patience.set_interrupted(true);
     }

@@ -91,7 +91,18 @@ impl Context {
     }
 
     pub(super) fn code_of(&self, outcome: Result<(), tallyguard_sdk::Error>) -> c_int {
-        outcome.map_err(|error| self.fail(error)).map_or(code::IOERR, |()| code::OK)
+        use tallyguard_sdk::{Error::Unavailable, Stall};
+        match outcome {
+            Ok(()) => return code::OK,
+            // An interrupt ends a write's wait for these.
+            Err(Unavailable(Stall::Backlog | Stall::MakingRoom))
+                if self.patience.is_interrupted() =>
+            {
+                self.fail(Error::sqlite(code::INTERRUPT));
+            }
+            Err(error) => self.fail(error),
+        }
+        code::IOERR
     }
 
     /// Has SQLite stop the running statement, if that has failed or is interrupted.

@@ -107,19 +107,26 @@ unsafe extern "C" fn write(file: &mut File, from: *const u8, length: c_int, offs
     let ((context, side), offset) = (file.parts(), offset as u64);
     context.code_of(match side {
         Some(SideFile::Journal(it)) => it.write(context.hold.borrow().contents(), offset, bytes),
-        Some(SideFile::Temporary(it)) => it.write(offset, bytes),
+        // The room that it waits for may be in segments that only this connection's snapshot keeps.
+        Some(SideFile::Temporary(it)) => {
+            it.write(offset, bytes, &|| context.hold.borrow_mut().renew_snapshot())
+        }
         None => context.hold.borrow_mut().write(offset, bytes),
     })
 }
 
 extern "C" fn truncate(file: &mut File, length: i64) -> c_int {
     let (context, side) = file.parts();
-    context.code_of(match side {
+    match side {
         Some(SideFile::Journal(it)) => it.resize(length as u64),
         Some(SideFile::Temporary(it)) => it.resize(length as u64),
-        None => (context.hold.borrow_mut().contents_to_change())
-            .and_then(|contents| contents.resize(length as u64)),
-    })
+        None => {
+            let mut hold = context.hold.borrow_mut();
+            return context
+                .code_of(hold.contents_to_change().and_then(|it| it.resize(length as u64)));
+        }
+    }
+    code::OK
 }
 
 /// A sync is no sign of a commit: a rollback syncs too, and `synchronous=OFF` never does.

@@ -4,7 +4,7 @@ use super::api::{self, Data, Text};
 use super::context::Context;
 use super::file::{File, SideFile};
 use crate::code;
-use crate::storage::{RollbackJournal, Scratch};
+use crate::storage::RollbackJournal;
 use std::cell::Cell;
 use std::ffi::{CStr, CString, c_char, c_int};
 use std::ptr::{null, null_mut};
@@ -119,8 +119,8 @@ unsafe extern "C" fn open(
     // SAFETY: the context outlives the VFS.
     let hold = unsafe { &*vfs.context }.hold.borrow();
     let side = (!is_main).then(|| match flags & OPEN_MAIN_JOURNAL != 0 && !name.is_null() {
-        true => SideFile::Journal(RollbackJournal::new(hold.scratch_space())),
-        false => SideFile::Temporary(Scratch::new(hold.scratch_space())),
+        true => SideFile::Journal(RollbackJournal::new(hold.new_scratch())),
+        false => SideFile::Temporary(hold.new_scratch()),
     });
     unsafe { file.write(File::new(vfs.context, side)) };
     if !granted.is_null() {

@@ -10,11 +10,12 @@
 use super::block::{BLOCK, PlainBlock, blocks_in, pieces};
 use super::block_set::BlockSet;
 use super::draft::{BlockMap, UncommittedBlocks};
-use super::outbox::{Ack, Outbox, StoredWrite};
+use super::outbox::{Ack, Outbox, StoredWrite, WritePurpose};
 use super::shared::SharedDatabase;
-use super::sizes::{BLOCKS_A_PIECE, MAX_DRAFT, SEND_AHEAD_BYTES};
+use super::sizes::MAX_DRAFT;
 use super::stamp::{self, WriterStamp};
 use super::stored::{Header, PlacedBlocks, StoredDatabase, StoredPlace};
+use crate::patience::Patience;
 use std::ops::Range;
 use std::sync::Arc;
 use tallyguard_sdk::Error;
@@ -41,6 +42,7 @@ pub struct FileStart {
 
 pub struct FileContents {
     shared: Arc<SharedDatabase>,
+    patience: Arc<Patience>,
     /// A writer's follows its writes, which no other connection's come between.
     stored: Result<StoredDatabase, Error>,
     /// The number of the commit that it shows.
@@ -65,6 +67,7 @@ impl FileContents {
     /// It brings `start` up to date.
     pub fn newest(
         shared: &Arc<SharedDatabase>,
+        patience: &Arc<Patience>,
         start: &mut Option<FileStart>,
     ) -> Result<Self, Error> {
         let (stored, commit) = shared.newest(start.as_ref().map(|it| (it.commit, &it.header)))?;
@@ -74,7 +77,8 @@ impl FileContents {
             *start = Some(FileStart { commit, header: stored.header.clone(), version });
         }
         let length = stored.header.length;
-        Ok(Self { shared: shared.clone(), stored: Ok(stored), commit, length, changes: None })
+        let (shared, patience) = (shared.clone(), patience.clone());
+        Ok(Self { shared, patience, stored: Ok(stored), commit, length, changes: None })
     }
 
     /// These bytes, if `start` has them.
@@ -86,6 +90,17 @@ impl FileContents {
 
     pub fn is_newest(&self) -> bool {
         self.shared.commits() == self.commit
+    }
+
+    /// Lets go of the segments that merges have replaced, unless the database has changed since the snapshot.
+    pub fn renew_snapshot(&mut self) {
+        if self.is_newest()
+            && let Ok(stored) = &mut self.stored
+            && let Ok((newer, commit)) = self.shared.newest(Some((self.commit, &stored.header)))
+            && commit == self.commit
+        {
+            stored.take_snapshot_of(newer);
+        }
     }
 
     pub fn length(&self) -> u64 {
@@ -155,7 +170,7 @@ impl FileContents {
         body: impl FnOnce(&mut Self, &mut FileChanges) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let is_first = self.changes.is_none();
-        let mut changes = self.changes.take().unwrap_or_else(|| FileChanges::new(&self.shared));
+        let mut changes = self.changes.take().unwrap_or_else(|| FileChanges::new(self));
         let outcome = changes.failure.clone().map_or(Ok(()), Err).and_then(|()| {
             if is_first {
                 self.start_writing(&changes.outbox)?;
@@ -203,15 +218,19 @@ impl FileContents {
         // spilling would be sealed over and over.
         let first = match () {
             () if changes.draft.weight() > most => 0,
-            () if self.length >= stored_blocks * BLOCK as u64 + SEND_AHEAD_BYTES => stored_blocks,
+            () if self.length
+                >= stored_blocks * BLOCK as u64 + changes.outbox.send_ahead_bytes() =>
+            {
+                stored_blocks
+            }
             () => return Ok(()),
         };
         let mut blocks = changes.draft.split_off(first).into_iter().peekable();
         loop {
-            let piece = blocks.by_ref().take(BLOCKS_A_PIECE).collect();
+            let piece = blocks.by_ref().take(changes.outbox.piece_blocks()).collect();
             let write = changes.ahead(self.stored()?, piece, self.length, only_deletes)?;
             self.admit(&write)?;
-            self.after(|| changes.outbox.send(write))?;
+            self.after(|| changes.outbox.send(write, &|| ()))?;
             if blocks.peek().is_none() {
                 return Ok(());
             }
@@ -246,8 +265,8 @@ impl FileContents {
             changes.outbox.wait_for_room(write.bytes())?;
             let bytes = write.bytes() + changes.outbox.bytes_in_flight();
             let (shared, mut commit) = (contents.shared.clone(), contents.commit);
-            let ack =
-                contents.after(|| changes.outbox.write(write, || commit = shared.count_commit()));
+            let ack = contents
+                .after(|| changes.outbox.write(write, &|| (), || commit = shared.count_commit()));
             contents.commit = commit;
             Ok(Some(SentCommit { ack: ack?, bytes }))
         })?;
@@ -272,9 +291,9 @@ impl FileContents {
 }
 
 impl FileChanges {
-    fn new(shared: &SharedDatabase) -> Box<Self> {
+    fn new(FileContents { shared, patience, .. }: &FileContents) -> Box<Self> {
         let ((draft, moved, spare), outbox) =
-            (Default::default(), Outbox::new(&shared.volume, &shared.keys));
+            (Default::default(), Outbox::new(&shared.volume, &shared.keys, patience));
         Box::new(Self { draft, moved, spare, outbox, failure: None })
     }
 
@@ -348,7 +367,7 @@ impl FileChanges {
                 blocks.push((place.other(), block));
             }
         }
-        Ok(StoredWrite { header, blocks, is_deletion })
+        Ok(StoredWrite { header, blocks, purpose: WritePurpose::of_a_transaction(is_deletion) })
     }
 
     /// The write that makes the transaction's file the committed one.
@@ -371,7 +390,7 @@ impl FileChanges {
             blocks.push((StoredPlace::Map(number), PlainBlock::unless_zero(&map)));
             header.maps = header.maps.max(number + 1);
         }
-        Ok(StoredWrite { header, blocks, is_deletion })
+        Ok(StoredWrite { header, blocks, purpose: WritePurpose::of_a_transaction(is_deletion) })
     }
 }
 

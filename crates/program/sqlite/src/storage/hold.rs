@@ -4,7 +4,7 @@ use super::contents::{FileContents, FileStart};
 use super::namespace::Namespace;
 use super::outbox::Ack;
 use super::provenance::{Known, Provenance, ReviewProgress};
-use super::scratch::ScratchSpace;
+use super::scratch::Scratch;
 use super::shared::SharedDatabase;
 use super::stamp::WriterStamp;
 use crate::patience::Patience;
@@ -88,10 +88,12 @@ impl Hold {
     pub fn start_call(&mut self) {
         (self.is_confirmed, self.has_new_snapshot, self.last_ack) = (false, false, None);
         (self.sent_bytes, self.unacked_bytes) = (None, 0);
+        self.patience.set_expiry(None);
     }
 
     pub fn start_statement(&mut self) -> Result<(), Error> {
         self.statement_has_committed = false;
+        self.namespace.scratch.sweep_what_is_owed(&self.patience);
         match self.last_ack.take() {
             Some(ack) if self.unacked_bytes > MAX_UNACKED_BYTES => {
                 self.unacked_bytes = 0;
@@ -116,7 +118,10 @@ impl Hold {
 
     /// Succeeds once the mesh has confirmed this instance, and acked every write so far.
     pub fn confirmation(&mut self) -> Pending<()> {
-        self.last_ack.take().unwrap_or_else(|| self.shared.volume.confirm())
+        self.last_ack.take().unwrap_or_else(|| match self.patience.expiry() {
+            Some(expiry) => self.shared.volume.failed_confirmation(expiry),
+            None => self.shared.volume.confirm(),
+        })
     }
 
     /// Waits for a confirmation, unless this call has had one for its snapshot.
@@ -154,8 +159,8 @@ impl Hold {
             if expects_write {
                 self.take_write_lock()?;
             }
-            let contents =
-                FileContents::newest(&self.shared, &mut self.start).map_err(LockRefusal::Volume)?;
+            let contents = FileContents::newest(&self.shared, &self.patience, &mut self.start)
+                .map_err(LockRefusal::Volume)?;
             if self.generation.is_some() && !self.is_reviewed() {
                 return Err(LockRefusal::Outdated);
             }
@@ -186,7 +191,7 @@ impl Hold {
         let Some(contents) = &self.contents else {
             // With no lock SQLite reads only the header, as it opens. A failure is left for the
             // first statement to meet, since that has a gate.
-            let _ = FileContents::newest(&self.shared, &mut None)
+            let _ = FileContents::newest(&self.shared, &self.patience, &mut None)
                 .and_then(|it| it.read(offset, buffer));
             return Ok(());
         };
@@ -201,8 +206,12 @@ impl Hold {
         self.contents.as_ref()
     }
 
-    pub fn scratch_space(&self) -> &ScratchSpace {
-        &self.namespace.scratch
+    pub fn renew_snapshot(&mut self) {
+        self.contents.iter_mut().for_each(FileContents::renew_snapshot);
+    }
+
+    pub fn new_scratch(&self) -> Scratch {
+        Scratch::new(&self.namespace.scratch, &self.patience)
     }
 
     pub fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<(), Error> {
@@ -250,7 +259,7 @@ impl Hold {
     }
 
     pub fn room_on_disk(&self) -> Result<usize, Error> {
-        self.shared.volume.room_on_disk()
+        self.shared.volume.room_within_any_quota()
     }
 
     pub fn provenance(&self) -> Arc<Provenance> {

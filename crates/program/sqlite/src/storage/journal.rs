@@ -4,7 +4,7 @@
 //! commit, so the journal only notes where those bytes are. Deleting a table then takes neither memory nor room.
 
 use super::contents::FileContents;
-use super::scratch::{Scratch, ScratchSpace};
+use super::scratch::Scratch;
 use super::sizes::KEPT_JOURNAL_BYTES;
 use tallyguard_sdk::Error;
 
@@ -22,8 +22,8 @@ pub struct RollbackJournal {
 }
 
 impl RollbackJournal {
-    pub fn new(space: &ScratchSpace) -> Self {
-        Self { packed: Scratch::new(space), holes: Vec::new(), page_size: 0, number: None }
+    pub fn new(packed: Scratch) -> Self {
+        Self { packed, holes: Vec::new(), page_size: 0, number: None }
     }
 
     pub fn length(&self) -> u64 {
@@ -67,7 +67,7 @@ impl RollbackJournal {
     ) -> Result<(), Error> {
         // SQLite writes the header only to begin a journal or to end one, so the rest is of no more use.
         if offset == 0 && !self.holes.is_empty() {
-            self.resize(0)?;
+            self.resize(0);
         }
         let number =
             std::mem::replace(&mut self.number, bytes.try_into().ok().map(u32::from_be_bytes));
@@ -83,7 +83,7 @@ impl RollbackJournal {
         if self.holes.get(before).is_some_and(|(start, _)| *start < offset + bytes.len() as u64) {
             return Err(misused());
         }
-        self.packed.write(offset - before as u64 * self.page_size, bytes)
+        self.packed.write(offset - before as u64 * self.page_size, bytes, &|| ())
     }
 
     fn may_leave_out(&self, offset: u64, length: usize) -> bool {
@@ -92,11 +92,11 @@ impl RollbackJournal {
         is_a_page && offset >= KEPT_JOURNAL_BYTES && offset == self.length()
     }
 
-    pub fn resize(&mut self, length: u64) -> Result<(), Error> {
+    pub fn resize(&mut self, length: u64) {
         let before = self.holes_before(length);
         // SQLite shortens a journal only once it has ended, so a page that is cut may as well be zeros.
         self.holes.truncate(before);
-        self.packed.resize(length - before as u64 * self.page_size)
+        self.packed.resize(length - before as u64 * self.page_size);
     }
 }
 

@@ -9,6 +9,7 @@ pub mod image;
 mod journal;
 mod namespace;
 mod outbox;
+mod overflow;
 mod provenance;
 mod read_ahead;
 mod scratch;

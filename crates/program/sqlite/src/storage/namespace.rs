@@ -16,7 +16,7 @@ static NAMESPACES: Mutex<Vec<Weak<Namespace>>> = Mutex::new(Vec::new());
 
 pub struct Namespace {
     volume: Volume,
-    pub scratch: ScratchSpace,
+    pub scratch: Arc<ScratchSpace>,
     open: Mutex<HashMap<Vec<u8>, Weak<SharedDatabase>>>,
 }
 
@@ -36,7 +36,7 @@ impl Namespace {
         // No transaction is open, so these are what an earlier launch had sent ahead when it died.
         for keys in volume.read_unconfirmed(with_strays).flatten().unwrap_or_default() {
             // Later writes are ordered after it. If it fails, that database's next writer tries again.
-            let _ = Outbox::new(volume, &keys).sweep_all();
+            let _ = Outbox::new(volume, &keys, &Arc::default()).sweep_all();
         }
         all.push(Arc::downgrade(&new));
         Ok(new)
@@ -66,7 +66,8 @@ impl Namespace {
             return Err(Error::BadRequest("a connection has the database open".into()));
         }
         self.volume.check_alive()?;
-        let deleted = Outbox::new(&self.volume, &DatabaseKeys::new(name)).delete_database();
+        let outbox = Outbox::new(&self.volume, &DatabaseKeys::new(name), &Arc::default());
+        let deleted = outbox.delete_database();
         drop(all);
         // Whether there was anything to delete is not confirmed, so the flag must not show it.
         self.volume.confirm().wait().and(deleted).map_err(|error| match error {

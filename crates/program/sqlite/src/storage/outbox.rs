@@ -1,32 +1,56 @@
 //! A series of writes to one database's keys, of which only a few wait for their acks at a time.
 
 use super::block::BLOCK;
-use super::sizes::DELETIONS_A_PIECE;
+use super::sizes::{BLOCKS_A_PIECE, DELETIONS_A_PIECE, SEND_AHEAD_BYTES};
 use super::stored::{DatabaseKeys, Header, PlacedBlocks, StoredDatabase, StoredPlace};
+use crate::patience::Patience;
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tallyguard_sdk::instance::BacklogRule;
 use tallyguard_sdk::limits::MAX_BACKLOG;
-use tallyguard_sdk::{Error, Pending, Stall, TICK, Volume};
+use tallyguard_sdk::{Error, Pending, ReservedWrite, Stall, TICK, Volume};
 
 /// A write waits for the disk and the mesh once this many are in flight.
 const MOST_IN_FLIGHT: usize = 16;
-/// It also waits if it would take them past this, so that it cannot fill the backlog.
-const MOST_BYTES_IN_FLIGHT: usize = MAX_BACKLOG / 4;
-/// Below this room the volume may refuse a write for now, so a copy of it is kept.
-const TIGHT_ROOM: usize = 4 * MAX_BACKLOG;
-/// How many ticks such a write waits for merges to free room.
-const MOST_TRIES: usize = 600;
+/// It also waits for those if it would take the volume's backlog past this, so that others' writes still fit. It
+/// never waits for another outbox, which may be idle.
+const MOST_BACKLOG: usize = MAX_BACKLOG / 4;
+const MOST_PIECES_TOGETHER: usize = 4;
+/// Writes grow only while one takes under the first share of the timeout, and shrink past the second. So a narrow
+/// disk times none out.
+const QUICK_SHARE: u32 = 8;
+const LONG_SHARE: u32 = 3;
 const BESIDE_THE_OLD_PAGES: &str = "deletion is too large for the room on the disk, so delete fewer rows at a \
     time: with its new pages beside the old ones, the volume";
 
 pub type Ack = Pending<()>;
+/// It runs again and again while the volume turns a write away.
+pub type WhileWaiting<'a> = &'a dyn Fn();
 
 /// One write to the volume.
-#[derive(Clone)]
 pub struct StoredWrite {
     pub header: Header,
     pub blocks: PlacedBlocks,
-    /// It may take the last of the disk.
-    pub is_deletion: bool,
+    pub purpose: WritePurpose,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum WritePurpose {
+    /// It waits out a full backlog and merges.
+    Data,
+    /// It does too, and may take the last of the disk.
+    Deletion,
+    /// A deletion of strays. Neither a full backlog nor an interrupt stops it.
+    Sweep,
+    /// Its blocks can stay in memory, so it is offered only once.
+    Optional,
+}
+
+impl WritePurpose {
+    pub fn of_a_transaction(is_deletion: bool) -> Self {
+        if is_deletion { Self::Deletion } else { Self::Data }
+    }
 }
 
 impl StoredWrite {
@@ -39,18 +63,21 @@ impl StoredWrite {
 pub struct Outbox {
     pub volume: Volume,
     pub keys: DatabaseKeys,
+    patience: Arc<Patience>,
     /// With the size of each.
     in_flight: VecDeque<(Ack, usize)>,
-    has_sent: bool,
+    /// Each write takes a sync of its own. So where those are slow, writes have this many blocks.
+    slow_blocks: Option<usize>,
 }
 
 impl Outbox {
-    pub fn new(volume: &Volume, keys: &DatabaseKeys) -> Self {
+    pub fn new(volume: &Volume, keys: &DatabaseKeys, patience: &Arc<Patience>) -> Self {
         Self {
             volume: volume.clone(),
             keys: keys.clone(),
+            patience: patience.clone(),
             in_flight: VecDeque::new(),
-            has_sent: false,
+            slow_blocks: None,
         }
     }
 
@@ -58,78 +85,102 @@ impl Outbox {
         self.in_flight.iter().map(|(_, bytes)| bytes).sum()
     }
 
+    /// How many blocks a write that is one of many is to have.
+    pub fn piece_blocks(&self) -> usize {
+        self.slow_blocks.unwrap_or(BLOCKS_A_PIECE)
+    }
+
+    /// How far a file is to grow before its new blocks are sent ahead.
+    pub fn send_ahead_bytes(&self) -> u64 {
+        self.slow_blocks.map_or(SEND_AHEAD_BYTES, |blocks| (blocks * BLOCK) as u64)
+    }
+
+    fn note_wait(&mut self, waited: Duration) {
+        let (blocks, timeout) = (self.piece_blocks(), self.volume.timeout());
+        if waited > timeout / LONG_SHARE {
+            self.slow_blocks = Some(blocks / 2).filter(|it| *it > BLOCKS_A_PIECE);
+        } else if waited > TICK && waited < timeout / QUICK_SHARE {
+            self.slow_blocks = Some((2 * blocks).min(MOST_PIECES_TOGETHER * BLOCKS_A_PIECE));
+        }
+    }
+
     /// Waits until a write of this size fits beside those in flight.
     pub fn wait_for_room(&mut self, bytes: usize) -> Result<(), Error> {
-        while (self.in_flight.len() >= MOST_IN_FLIGHT
-            || self.bytes_in_flight() + bytes > MOST_BYTES_IN_FLIGHT)
-            && let Some((oldest, _)) = self.in_flight.pop_front()
+        while !self.in_flight.is_empty()
+            && (self.in_flight.len() >= MOST_IN_FLIGHT
+                || bytes > 0 && self.volume.backlog_bytes()? + bytes > MOST_BACKLOG)
         {
+            self.patience.expiry().map_or(Ok(()), Err)?;
+            let (oldest, _) = self.in_flight.pop_front().expect("it is not empty");
+            let began = Instant::now();
             // This write is no commit, so nothing that a caller can see is in doubt.
             oldest.wait().map_err(|error| match error {
-                Error::InDoubt(cause) => *cause,
-                other => other,
+                Error::InDoubt(cause) => self.after_waiting(*cause),
+                other => self.after_waiting(other),
             })?;
+            self.note_wait(began.elapsed());
         }
         Ok(())
     }
 
-    /// An error means that the volume did not take it. `meanwhile` runs under the volume's lock.
-    pub fn write(&self, write: StoredWrite, meanwhile: impl FnMut()) -> Result<Ack, Error> {
-        if !self.has_sent && !write.is_deletion {
-            return self.write_now(write, meanwhile);
+    /// Takes note if `error` says that the call's time has run out.
+    fn after_waiting(&self, error: Error) -> Error {
+        match error {
+            Error::Unavailable(Stall::MakingRoom | Stall::NoRoomToHeal) => {}
+            Error::Unavailable(Stall::Backlog) if self.patience.is_interrupted() => {}
+            Error::Unavailable(_) => self.patience.set_expiry(Some(error.clone())),
+            _ => {}
         }
-        // Whoever is deleting would not expect to hear that the volume has grown.
-        let is_deletion = write.is_deletion;
-        self.write_once_there_is_room(write, meanwhile).map_err(|error| match error {
+        error
+    }
+
+    /// An error means that the volume did not take it. `when_taken` runs under the volume's lock.
+    pub fn write(
+        &self,
+        write: StoredWrite,
+        meanwhile: WhileWaiting,
+        when_taken: impl FnMut(),
+    ) -> Result<Ack, Error> {
+        let (purpose, mut changes) = (write.purpose, ReservedWrite::default());
+        let is_deletion = matches!(purpose, WritePurpose::Deletion | WritePurpose::Sweep);
+        if is_deletion {
+            changes.mark_as_deletion();
+        }
+        self.keys.write(&mut changes, &write.header, write.blocks)?;
+        let backlog = match purpose {
+            WritePurpose::Sweep => BacklogRule::Exempt,
+            _ => BacklogRule::Bounded,
+        };
+        let may_wait = || {
+            meanwhile();
+            self.patience.expiry().is_none()
+                && purpose != WritePurpose::Optional
+                && (purpose == WritePurpose::Sweep || !self.patience.is_interrupted())
+        };
+        changes.send(&self.volume, backlog, may_wait, when_taken).map_err(|error| match error {
+            // Whoever is deleting would not expect to hear that the volume has grown.
             Error::TooLarge { found, limit, .. }
                 if is_deletion && !error.wants_a_larger_deletion() =>
             {
                 Error::TooLarge { what: BESIDE_THE_OLD_PAGES, found, limit }
             }
-            error => error,
+            Error::Unavailable(Stall::Backlog) if purpose == WritePurpose::Optional => error,
+            error => self.after_waiting(error),
         })
     }
 
-    /// A transaction of many writes outruns the merges on a tight disk, and would again if it were repeated. And a
-    /// deletion must learn whether it can ever fit, since it is the only way out of a full disk.
-    fn write_once_there_is_room(
-        &self,
-        write: StoredWrite,
-        mut meanwhile: impl FnMut(),
-    ) -> Result<Ack, Error> {
-        let tries = if self.volume.room_on_disk()? < TIGHT_ROOM { MOST_TRIES } else { 0 };
-        for _ in 0..tries {
-            match self.write_now(write.clone(), &mut meanwhile) {
-                Err(Error::Unavailable(Stall::MakingRoom)) => std::thread::sleep(TICK),
-                outcome => return outcome,
-            }
-        }
-        self.write_now(write, meanwhile)
-    }
-
-    fn write_now(&self, write: StoredWrite, meanwhile: impl FnOnce()) -> Result<Ack, Error> {
-        let ack = self.volume.transact_reserved(|tx| {
-            meanwhile();
-            if write.is_deletion {
-                tx.mark_as_deletion();
-            }
-            self.keys.write(tx, &write.header, write.blocks)
-        });
-        if ack.has_written() {
-            return Ok(ack);
-        }
-        // The volume gives its reason only with the mesh's answer.
-        Err(ack.wait().expect_err("a write that succeeds was taken"))
-    }
-
     /// For a write that is no commit. A later write's ack covers it.
-    pub fn send(&mut self, write: StoredWrite) -> Result<(), Error> {
+    pub fn send(&mut self, write: StoredWrite, meanwhile: WhileWaiting) -> Result<(), Error> {
         let bytes = write.bytes();
         self.wait_for_room(bytes)?;
-        self.has_sent = true;
-        let ack = self.write(write, || ())?;
+        let ack = self.write(write, meanwhile, || ())?;
         self.in_flight.push_back((ack, bytes));
         Ok(())
+    }
+
+    /// One for the same keys, with nothing in flight.
+    pub fn sibling(&self) -> Self {
+        Self::new(&self.volume, &self.keys, &self.patience)
     }
 
     /// Removes the strays of `stored`, which is the newest state, by its header. Of the spare range only the blocks
@@ -139,7 +190,7 @@ impl Outbox {
         stored: &StoredDatabase,
         spare: impl Iterator<Item = u64>,
     ) -> Result<(), Error> {
-        let (mut header, mut outbox) = (stored.header.clone(), Self::new(&self.volume, &self.keys));
+        let (mut header, mut outbox) = (stored.header.clone(), self.sibling());
         let own = stored.header.uncommitted().map(|index| stored.place_of(index));
         let others = spare.map(|index| Ok(stored.place_of(index)?.other()));
         let mut strays = own.chain(others).map(|place| Ok((place?, None))).peekable();
@@ -152,7 +203,10 @@ impl Outbox {
                 let maps = 0..std::mem::take(&mut header.maps);
                 blocks.extend(maps.map(|number| (StoredPlace::Map(number), None)));
             }
-            outbox.send(StoredWrite { header: header.clone(), blocks, is_deletion: true })?;
+            outbox.send(
+                StoredWrite { header: header.clone(), blocks, purpose: WritePurpose::Sweep },
+                &|| (),
+            )?;
             if is_last {
                 return Ok(());
             }

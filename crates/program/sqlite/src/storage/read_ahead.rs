@@ -41,13 +41,13 @@ impl BlockStream {
 
 impl<const N: usize> ReadAhead<N> {
     /// Block `index` of a file of `end`, or None if the caller should read it by itself. So a failure of `fetch`
-    /// harms no call that does not need the block which failed.
+    /// harms no call that does not need the block which failed, unless it has used up the call's time.
     pub fn get(
         &mut self,
         index: u64,
         end: u64,
         fetch: impl FnOnce(Range<u64>) -> Result<Vec<Option<SharedValue>>, Error>,
-    ) -> Option<Option<SharedValue>> {
+    ) -> Result<Option<Option<SharedValue>>, Error> {
         let follows = |it: &BlockStream| {
             it.held(index).is_some() || (it.next..=it.next + MOST_SKIPPED).contains(&(index + 1))
         };
@@ -64,9 +64,10 @@ impl<const N: usize> ReadAhead<N> {
             stream.blocks.clear();
             match fetch(index..end.min(index + stream.streak.min(MOST_BLOCKS_AHEAD))) {
                 Ok(blocks) => (stream.first, stream.blocks) = (index, blocks),
+                Err(timeout @ Error::Unavailable(_)) => return Err(timeout),
                 Err(_) => stream.streak = 0,
             }
         }
-        stream.held(index).cloned()
+        Ok(stream.held(index).cloned())
     }
 }

@@ -20,9 +20,9 @@ use super::block::{BLOCK, PlainBlock, blocks_in};
 use super::block_set::has_bit;
 use super::read_ahead::ReadAhead;
 use super::sizes::BLOCKS_A_MAP;
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::ops::Range;
-use tallyguard_sdk::{Error, KeyRange, SharedValue, Transaction, View, Volume, VolumeSnapshot};
+use tallyguard_sdk::{Error, KeyRange, ReservedWrite, SharedValue, View, Volume, VolumeSnapshot};
 
 const PREFIX: &[u8] = b"sqlite/";
 /// As many tables, indexes and long values as one statement is likely to go through in order.
@@ -174,19 +174,19 @@ impl DatabaseKeys {
     /// A database that does not exist, and has nothing stored, has no header either.
     pub fn write(
         &self,
-        tx: &mut Transaction<'_>,
+        changes: &mut ReservedWrite,
         header: &Header,
         blocks: PlacedBlocks,
     ) -> Result<(), Error> {
         for (place, block) in blocks {
             match block {
-                Some(block) => tx.put_owned(&self.of(place), block.into_bytes())?,
-                None => tx.delete(self.of(place))?,
+                Some(block) => changes.put(&self.of(place), block.into_bytes())?,
+                None => changes.delete(&self.of(place))?,
             }
         }
         match header.length == 0 && header.maps == 0 && !header.may_have_strays() {
-            true => tx.delete(&self.of_header),
-            false => tx.put(&self.of_header, header.encode()),
+            true => changes.delete(&self.of_header),
+            false => changes.put(&self.of_header, header.encode()),
         }
     }
 }
@@ -204,6 +204,8 @@ pub struct StoredDatabase {
     /// The last that was needed, with its number.
     map: RefCell<Option<(u64, Option<SharedValue>)>>,
     ahead: RefCell<ReadAhead<READERS>>,
+    /// How a read has timed out. That ends the transaction, though SQLite may first go on to page after page.
+    timeout: OnceCell<Error>,
 }
 
 impl StoredDatabase {
@@ -218,20 +220,34 @@ impl StoredDatabase {
     ) -> Result<Self, Error> {
         let read = || decode_header(snapshot.get(&keys.of_header)?.as_deref());
         let header = header.map_or_else(read, Ok)?;
-        let (map, ahead) = Default::default();
-        Ok(Self { keys: keys.clone(), snapshot, header, map, ahead })
+        let (map, ahead, timeout) = Default::default();
+        Ok(Self { keys: keys.clone(), snapshot, header, map, ahead, timeout })
+    }
+
+    /// `newer` must show the same commit.
+    pub fn take_snapshot_of(&mut self, newer: Self) {
+        self.snapshot = newer.snapshot;
     }
 
     fn get(&self, place: StoredPlace) -> Result<Option<SharedValue>, Error> {
-        self.keys.get(&self.snapshot, place)
+        self.unless_timed_out(|| self.keys.get(&self.snapshot, place))
+    }
+
+    fn unless_timed_out<T>(&self, read: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
+        self.timeout.get().cloned().map_or_else(read, Err).inspect_err(|error| {
+            if matches!(error, Error::Unavailable(_)) {
+                self.timeout.get_or_init(|| error.clone());
+            }
+        })
     }
 
     /// A block from where the maps say that it is.
     pub fn with_own<T>(&self, index: u64, take: impl FnOnce(&[u8]) -> T) -> Result<T, Error> {
         let fetch = |indexes: Range<u64>| {
-            self.keys.get_many(&self.snapshot, indexes.map(|index| self.place_of(index)))
+            let places = indexes.map(|index| self.place_of(index));
+            self.unless_timed_out(|| self.keys.get_many(&self.snapshot, places))
         };
-        let held = self.ahead.borrow_mut().get(index, self.header.blocks, fetch);
+        let held = self.ahead.borrow_mut().get(index, self.header.blocks, fetch)?;
         let block = held.map_or_else(|| self.get(self.place_of(index)?), Ok)?;
         Ok(take(block.as_deref().unwrap_or(&[0; BLOCK])))
     }

@@ -12,7 +12,6 @@ mod fencing;
 mod futures;
 mod gate;
 mod host_files;
-mod known_issues;
 mod limits;
 mod loads;
 mod names;
@@ -27,6 +26,7 @@ mod temporary;
 mod threads;
 mod ticks;
 mod transactions;
+mod troubles;
 mod typed;
 
 use std::time::Duration;

@@ -229,9 +229,9 @@ fn one_that_has_no_content_keeps_its_words() {
     }
 }
 
-/// SQLite commits the sealed database first. Emptying a temporary journal then fails for room.
+/// SQLite commits the sealed database first. Emptying a temporary journal must not then fail for room.
 #[test]
-fn a_commit_that_was_sent_fails_only_in_doubt() {
+fn a_commit_succeeds_though_temporary_files_have_no_room_left() {
     let rows = |count: usize| {
         format!(
             "WITH n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {count})
@@ -247,8 +247,7 @@ fn a_commit_that_was_sent_fails_only_in_doubt() {
          UPDATE staging SET v = randomblob(1000); CREATE TABLE side.summary AS {summary}"
     );
     launch.db.execute_batch(&script).unwrap();
-    let error = launch.db.run_together([("COMMIT", Vec::new())]).unwrap().remove(0).unwrap_err();
-    assert_eq!(fate(&error), (Code::TooLarge, true, false));
-    assert_eq!(launch.db.end(true), Err(error));
+    launch.db.run_together([("COMMIT", Vec::new())]).unwrap().remove(0).unwrap();
+    assert_eq!(one::<i64>(&launch.db, "SELECT count(*) FROM side.summary"), 1800);
     assert_eq!(one::<i64>(&launch.connect(), "SELECT count(*) FROM paid"), 1);
 }

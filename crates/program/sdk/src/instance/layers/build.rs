@@ -1,13 +1,35 @@
 //! The making of one segment. Each piece is sealed while the one before it is written.
 //!
 //! A short append holds up the log's syncs least. But once writes are being slowed, several pieces share a sync.
+//! Where a sync is slow however little it has, most of a segment then does.
 
 use super::job::{BuildPlace, VolumeJob, VolumeWork};
+use super::pace::PaceTime;
 use crate::disk::{DiskOp, Ends, FileName};
 use crate::segment::{BuiltSegment, JobId, JobPiece, SegmentJob};
 
-/// The most pieces in one append.
+/// The most pieces in one append, if it is hurried and if it is gathered.
 const HURRIED_PIECES: usize = 4;
+const GATHERED_PIECES: usize = 32;
+
+/// How much of a segment shares a sync.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum BuildHaste {
+    /// One piece.
+    Calm,
+    /// Those that were sealed during the last append.
+    Hurried,
+    /// The append waits for more.
+    Gathering,
+}
+
+/// One that is outstanding.
+#[derive(Clone, Copy)]
+pub(super) struct SegmentAppend {
+    pub bytes: usize,
+    pub pieces: usize,
+    pub began: PaceTime,
+}
 
 pub(super) struct SegmentBuild {
     pub id: JobId,
@@ -19,8 +41,7 @@ pub(super) struct SegmentBuild {
     next: Option<JobPiece>,
     /// How many have been joined to make that one.
     pieces: usize,
-    /// The length of the append that is outstanding.
-    appending: Option<usize>,
+    appending: Option<SegmentAppend>,
     /// An append has been asked for, so there may be a file.
     pub has_begun: bool,
     pub synced_bytes: usize,
@@ -33,14 +54,27 @@ impl SegmentBuild {
         Self { id, file, place, job, next, pieces, appending, has_begun, synced_bytes }
     }
 
-    pub fn next_job(&mut self, is_hurried: bool) -> Option<VolumeJob> {
-        let may_grow = is_hurried
-            && self.pieces < HURRIED_PIECES
+    fn may_grow(&self, haste: BuildHaste) -> bool {
+        let most = match haste {
+            BuildHaste::Calm => 1,
+            // Two long appends would take too much memory.
+            BuildHaste::Gathering
+                if self.appending.is_none_or(|it| it.pieces <= HURRIED_PIECES) =>
+            {
+                GATHERED_PIECES
+            }
+            _ => HURRIED_PIECES,
+        };
+        self.pieces < most
             && matches!(
                 self.next,
                 Some(JobPiece::Append(DiskOp::Append { ends: Ends::Nothing, .. }))
-            );
-        let job = self.job.take_if(|_| self.next.is_none() || may_grow)?;
+            )
+    }
+
+    pub fn next_job(&mut self, haste: BuildHaste) -> Option<VolumeJob> {
+        let is_wanted = self.next.is_none() || self.may_grow(haste);
+        let job = self.job.take_if(|_| is_wanted)?;
         Some(VolumeJob(VolumeWork::Piece(self.place, job)))
     }
 
@@ -59,21 +93,18 @@ impl SegmentBuild {
     }
 
     /// Its lane must be free.
-    pub fn next_append(&mut self) -> Option<DiskOp> {
-        let JobPiece::Append(op) = self.next.take_if(|it| matches!(it, JobPiece::Append(_)))?
-        else {
-            return None;
-        };
-        let length = if let DiskOp::Append { bytes, .. } = &op { bytes.len() } else { 0 };
-        (self.appending, self.has_begun) = (Some(length), true);
+    pub fn next_append(&mut self, haste: BuildHaste, now: PaceTime) -> Option<DiskOp> {
+        let waits = haste == BuildHaste::Gathering && self.may_grow(haste);
+        let is_ready = |it: &mut JobPiece| !waits && matches!(it, JobPiece::Append(_));
+        let JobPiece::Append(op) = self.next.take_if(is_ready)? else { return None };
+        let bytes = if let DiskOp::Append { bytes, .. } = &op { bytes.len() } else { 0 };
+        self.appending = Some(SegmentAppend { bytes, pieces: self.pieces, began: now });
+        self.has_begun = true;
         Some(op)
     }
 
-    /// Returns how many bytes that has synced.
-    pub fn append_done(&mut self) -> usize {
-        let bytes = self.appending.take().unwrap_or(0);
-        self.synced_bytes += bytes;
-        bytes
+    pub fn append_done(&mut self) -> Option<SegmentAppend> {
+        self.appending.take().inspect(|it| self.synced_bytes += it.bytes)
     }
 
     /// The result, once all of the file is synced.

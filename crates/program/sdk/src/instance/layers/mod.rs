@@ -26,7 +26,7 @@ use crate::format::Keys;
 use crate::segment::ReadFailure;
 use crate::store::Store;
 use crate::{Error, SpillLimits};
-use build::SegmentBuild;
+use build::{BuildHaste, SegmentBuild};
 use job::{BuildPlace, DoneWork, MadePiece};
 use listing::SegmentListing;
 use pace::WritePace;
@@ -87,6 +87,8 @@ pub(super) struct LayerFiles {
     has_just_checked: bool,
     /// From a freeze until the files that the spill replaces are gone.
     is_spilling: bool,
+    /// Calls that came before a close or a destroy are still reading segments.
+    pub has_reads_in_flight: bool,
 }
 
 impl LayerFiles {
@@ -101,7 +103,7 @@ impl LayerFiles {
             limits,
             listing: SegmentListing::new(inherited.listed, store.runs()),
             room: DiskRoom::new(limits, store.runs()),
-            pace: WritePace::new(timeout),
+            pace: WritePace::new(timeout, has_copies),
             scrub: SegmentScrub::new(has_copies, inherited.are_unread, store.runs()),
             serial: 0,
             inventories: 0,
@@ -120,6 +122,7 @@ impl LayerFiles {
             has_compacted: false,
             has_just_checked: false,
             is_spilling: false,
+            has_reads_in_flight: false,
         })
     }
 
@@ -132,6 +135,7 @@ impl LayerFiles {
             && self.merge.is_none()
             && self.listing.is_settled()
             && !self.scrub.holds_up_a_close()
+            && !self.has_reads_in_flight
     }
 
     pub fn wants_tick(&self) -> bool {
@@ -196,10 +200,15 @@ impl LayerFiles {
 /// Spills and merges.
 impl LayerFiles {
     pub fn next_job(&mut self) -> Option<VolumeJob> {
-        let spill_lags = self.pace.spill_lags(self.room.table_bytes);
-        let piece = self.spill.as_mut().and_then(|build| build.next_job(spill_lags));
-        let piece = piece.or_else(|| self.merge.as_mut()?.next_job(self.pace.merges_lag()));
+        let haste = self.spill_haste();
+        let piece = self.spill.as_mut().and_then(|build| build.next_job(haste));
+        let piece = piece.or_else(|| self.merge.as_mut()?.next_job(self.pace.merge_haste()));
         piece.or_else(|| self.proofs.next_job())
+    }
+
+    fn spill_haste(&self) -> BuildHaste {
+        let has_begun = self.spill.as_ref().is_some_and(|build| build.has_begun);
+        self.pace.spill_haste(self.room.table_bytes, has_begun)
     }
 
     pub fn job_done(&mut self, done: DoneJob, store: &mut Store, bare: &mut BareInstance) {
@@ -290,16 +299,18 @@ impl LayerFiles {
         self.land(Lane::Background, store);
         let (file, place) = self.next_name(Lane::Background, acked);
         if self.spill.is_none() && self.may_continue_the_spill() {
-            let job = store.next_spill(keys, file, self.limits.sizes)?;
+            let job =
+                store.next_spill(keys, file, self.room.segment_sizes(self.pace.has_slow_syncs))?;
             self.spill = Some(SegmentBuild::new(job, file, place));
             self.serial = self.serial.wrapping_add(1);
         }
-        self.spill.as_mut()?.next_append()
+        let haste = self.spill_haste();
+        self.spill.as_mut()?.next_append(haste, self.pace.now())
     }
 
     pub fn spill_piece_synced(&mut self) {
-        let bytes = self.spill.as_mut().map_or(0, SegmentBuild::append_done);
-        self.pace.note_spilled(bytes);
+        let append = self.spill.as_mut().and_then(SegmentBuild::append_done);
+        append.into_iter().for_each(|it| self.pace.note_spilled(it));
     }
 
     /// Starts what the merge lane is free for. `may_begin` is false while no record can follow a step.
@@ -311,6 +322,7 @@ impl LayerFiles {
         store: &mut Store,
     ) -> Option<DiskOp> {
         self.listing.note_acked(ownership.acked());
+        self.pace.has_unsealed_writes = ownership.taken > ownership.watermarks.sealed;
         self.land(Lane::Merge, store);
         self.scrub.note_confirmed(ownership.watermarks.confirmed, store.runs());
         let may_begin = may_begin && self.may_begin_merges(ownership.course, backlog);
@@ -318,8 +330,9 @@ impl LayerFiles {
             self.begin_merge(keys, ownership.acked(), store);
         }
         self.merge_task.is_none().then_some(())?;
+        let (haste, now) = (self.pace.merge_haste(), self.pace.now());
         let (task, op) = (self.next_upkeep(ownership.course, store))
-            .or_else(|| Some((MergeTask::Piece, self.merge.as_mut()?.next_append()?)))?;
+            .or_else(|| Some((MergeTask::Piece, self.merge.as_mut()?.next_append(haste, now)?)))?;
         self.merge_task = Some(task);
         Some(op)
     }
@@ -338,7 +351,8 @@ impl LayerFiles {
         if self.largest_merge() < u64::MAX {
             self.listing.look_at_readers();
         }
-        let (sizes, largest) = (self.limits.sizes, self.largest_merge());
+        let (sizes, largest) =
+            (self.room.segment_sizes(self.pace.has_slow_syncs), self.largest_merge());
         if has_room && let Some(job) = store.next_merge(keys, file, sizes, largest) {
             self.merge = Some(SegmentBuild::new(job, file, place));
             self.room.note_step();
@@ -362,8 +376,8 @@ impl LayerFiles {
                 self.rest(store);
             }
             (Some(MergeTask::Piece), Ok(_)) => {
-                let bytes = self.merge.as_mut().map_or(0, SegmentBuild::append_done);
-                self.pace.note_merged(bytes);
+                let append = self.merge.as_mut().and_then(SegmentBuild::append_done);
+                append.into_iter().for_each(|it| self.pace.note_merged(it));
             }
             (Some(MergeTask::Piece), Err(_)) => self.rest(store),
             (None, _) => {}

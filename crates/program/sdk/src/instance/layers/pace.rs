@@ -3,6 +3,7 @@
 //! Bytes that have been spilled or merged earn the right to log bytes. Merges only keep the runs few and small,
 //! so no write waits for them until its call times out.
 
+use super::build::{BuildHaste, SegmentAppend};
 use crate::TICK;
 use std::time::Duration;
 
@@ -14,6 +15,8 @@ const FULL_PRESSURE_RATIO: f64 = 32.0;
 const PATIENCE_SHARE: u32 = 4;
 /// Spills and merges pause between their steps, so they may be this share of a table behind.
 const FREE_TABLE_SHARE: usize = 4;
+/// A disk has slow syncs if the append of a single piece lasts for this many ticks, and so for at least one whole.
+const SLOW_SYNC_TICKS: u32 = 2;
 
 /// When a write was queued, in the ticks of a [`WritePace`].
 #[derive(Clone, Copy, Default)]
@@ -23,20 +26,25 @@ pub(crate) struct PaceTime(u32);
 pub(super) struct WritePace {
     now: PaceTime,
     patience: Duration,
+    /// Stores take only short messages at once, so their syncs count as quick.
+    has_copies: bool,
     /// What the frozen tables had when the spill began, and how much it has written.
     to_spill: usize,
     spilled: usize,
     /// The entries that have been logged since then.
     logged: usize,
+    pub has_unsealed_writes: bool,
     /// What merges have to write before the next record.
     owed_merging: usize,
+    /// The first piece of each spill goes alone, and so measures this again.
+    pub has_slow_syncs: bool,
     pub first_write: PaceTime,
     closed: Option<PaceTime>,
 }
 
 impl WritePace {
-    pub fn new(timeout: Duration) -> Self {
-        Self { patience: timeout / PATIENCE_SHARE, ..Self::default() }
+    pub fn new(timeout: Duration, has_copies: bool) -> Self {
+        Self { patience: timeout / PATIENCE_SHARE, has_copies, ..Self::default() }
     }
 
     pub fn now(&self) -> PaceTime {
@@ -55,8 +63,15 @@ impl WritePace {
         self.spilled
     }
 
-    pub fn note_spilled(&mut self, bytes: usize) {
-        self.spilled += bytes;
+    pub fn note_spilled(&mut self, append: SegmentAppend) {
+        self.spilled += append.bytes;
+        self.time(append);
+    }
+
+    fn time(&mut self, append: SegmentAppend) {
+        if append.pieces == 1 && !self.has_copies {
+            self.has_slow_syncs = self.now.0.wrapping_sub(append.began.0) >= SLOW_SYNC_TICKS;
+        }
     }
 
     /// These were part of a segment that has been given up.
@@ -70,9 +85,23 @@ impl WritePace {
         self.logged as f64 <= table_bytes as f64 * (1.0 + share) / 2.0
     }
 
-    /// Whether writes are on their way to wait for it.
-    pub fn spill_lags(&self, table_bytes: usize) -> bool {
-        self.logged > table_bytes / FREE_TABLE_SHARE
+    /// It hurries once writes wait for it, or are on their way to.
+    pub fn spill_haste(&self, table_bytes: usize, has_begun: bool) -> BuildHaste {
+        // Nothing is logged beside a spill that takes the place of a log.
+        let holds_up_all = self.logged == 0 && self.has_unsealed_writes;
+        match holds_up_all || self.logged > table_bytes / FREE_TABLE_SHARE {
+            false => BuildHaste::Calm,
+            true if self.has_slow_syncs && (has_begun || self.spilled > 0) => BuildHaste::Gathering,
+            true => BuildHaste::Hurried,
+        }
+    }
+
+    pub fn merge_haste(&self) -> BuildHaste {
+        match self.merges_lag() {
+            false => BuildHaste::Calm,
+            true if self.has_slow_syncs => BuildHaste::Gathering,
+            true => BuildHaste::Hurried,
+        }
     }
 
     pub fn merges_lag(&self) -> bool {
@@ -89,8 +118,9 @@ impl WritePace {
         }
     }
 
-    pub fn note_merged(&mut self, bytes: usize) {
-        self.owed_merging = self.owed_merging.saturating_sub(bytes);
+    pub fn note_merged(&mut self, append: SegmentAppend) {
+        self.owed_merging = self.owed_merging.saturating_sub(append.bytes);
+        self.time(append);
     }
 
     /// Whether what began at that time may still wait for merges.

@@ -1,10 +1,10 @@
 //! What a volume with segments makes of its room: when it spills, how hard it merges, and when it warns.
 
 use super::admission::LEAST_INVENTORIES_A_LOG;
-use crate::SpillLimits;
 use crate::disk::News;
 use crate::instance::room::{RoomRule, SegmentSums};
 use crate::segment::{RunShares, Runs};
+use crate::{SegmentSizes, SpillLimits};
 use tallyguard_layout::Listed;
 
 /// Writes are slowed in full once the upper runs are past due by this share of the base, and twice the easy tables.
@@ -135,6 +135,16 @@ impl DiskRoom {
             1.. if self.spare == 0 => self.limits.sizes.segment_for(self.sums.stored),
             _ if held > most && self.overgrowth() < 1.0 => most,
             _ => u64::MAX,
+        }
+    }
+
+    /// Each segment takes two or three syncs. So where those are slow, segments are as large as if the volume had
+    /// filled its spare room, which can well afford their share of the reserve.
+    pub fn segment_sizes(&self, has_slow_syncs: bool) -> SegmentSizes {
+        let sizes = self.limits.sizes;
+        match has_slow_syncs {
+            true => SegmentSizes { least_segment: sizes.segment_for(self.spare) as usize, ..sizes },
+            false => sizes,
         }
     }
 

@@ -48,6 +48,8 @@ pub(super) struct VolumeRoom {
     pub snapshot_bytes: u64,
     pub first_answer: FirstAnswer,
     told_reserve: Option<u64>,
+    /// A caller must know of any quota before it writes, and a disk looks for one only once it has a reserve.
+    pub must_find_quotas: bool,
     /// What deletions have logged since the last that took only its share.
     overdrawn: u64,
 }
@@ -63,6 +65,7 @@ impl VolumeRoom {
             snapshot_bytes: 0,
             first_answer: FirstAnswer::NotWritten,
             told_reserve: None,
+            must_find_quotas: false,
             overdrawn: 0,
         }
     }
@@ -124,7 +127,8 @@ impl VolumeRoom {
 
     /// Whether a volume with no segments, and a table of `bytes`, has yet to tell of its reserve.
     pub fn owes_a_reserve(&self, bytes: u64) -> bool {
-        bytes >= LEAST_HOLDING_BYTES && self.told_reserve.is_none() && self.has_written()
+        let is_due = bytes >= LEAST_HOLDING_BYTES && self.has_written() || self.must_find_quotas;
+        is_due && self.told_reserve.is_none()
     }
 
     /// What the disk is to hold against other programs, if that is news.
