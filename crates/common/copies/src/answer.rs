@@ -95,7 +95,7 @@ pub enum FromStore {
         cover: Option<Cover>,
     },
     /// The manifests of an offered volume, whose group no longer has the peer. To a boot, before the answer to
-    /// `Ask`, it is the [`ChangedZones`] of the boot's group, which a launch of release 0.7 ignores.
+    /// `Ask`, it is the [`ChangedZones`] of the boot's group or a [`LargerSpace`], which a launch of release 0.7 ignores.
     Superseded(Bytes),
     /// The answer to `AskReceipts`, in the order of its heads.
     Receipts(Vec<ReceiptReport>),
@@ -121,6 +121,22 @@ impl ChangedZones {
         let [zones @ .., is_export_old] =
             <[u8; COPIES + 1]>::try_from(bytes).ok()?.map(|it| it != 0);
         Some(Self { zones, is_export_old })
+    }
+}
+
+/// The bytes of a signed space that is larger than a boot's.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LargerSpace(pub u64);
+
+impl LargerSpace {
+    /// Its length tells it from [`ChangedZones`].
+    pub fn encode(self) -> Bytes {
+        Bytes::from_iter(self.0.to_le_bytes())
+    }
+
+    /// None if the length is wrong.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        Some(Self(u64::from_le_bytes(bytes.try_into().ok()?)))
     }
 }
 

@@ -18,7 +18,9 @@ mod answer;
 mod receipts;
 mod request;
 
-pub use answer::{ChangedZones, CopyStatus, Cover, FromStore, LinkRefusal, Shortfall, Vacancy};
+pub use answer::{
+    ChangedZones, CopyStatus, Cover, FromStore, LargerSpace, LinkRefusal, Shortfall, Vacancy,
+};
 pub use receipts::{HeadPosition, ReceiptReport, ReceiptedRecords};
 pub use request::{Completes, FilePiece, ToStore};
 

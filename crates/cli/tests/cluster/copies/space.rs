@@ -60,8 +60,15 @@ fn a_launch_with_an_earlier_space_is_refused_and_leaves_the_owner_alone() {
 }
 
 #[test]
-#[should_panic = "nobody can write"]
-fn known_issue_a_launch_with_a_nearly_outgrown_space_leaves_a_writer() {
+fn a_launch_with_an_earlier_space_takes_over_while_that_has_room() {
+    launch_with_an_earlier_space(65, |_owner, late| {
+        let answer = settled(&mut late.booted(), &json!({"op": "put", "key": "new", "value": "x"}));
+        assert_eq!(answer["ok"], true, "{answer}");
+    });
+}
+
+#[test]
+fn a_launch_with_a_nearly_outgrown_space_leaves_a_writer() {
     launch_with_an_earlier_space(95, |mut owner, mut late| {
         let writer = if late.boot["ok"] == true { &mut late } else { &mut owner };
         let answer = settled(writer, &json!({"op": "put", "key": "new", "value": "x"}));

@@ -9,7 +9,7 @@ use crate::surroundings::Surroundings;
 use crate::wake::NextWake;
 use std::sync::Arc;
 use std::time::Duration;
-use tallyguard_copies::{FromStore, LinkRefusal, Shortfall, ToStore};
+use tallyguard_copies::{FromStore, LargerSpace, LinkRefusal, Shortfall, ToStore};
 use tallyguard_layout::{FileKind, Needs, counter_of};
 use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::ids::{Digest, OwnerId, PublicKey};
@@ -195,6 +195,10 @@ impl Replica {
                 caller.watch.iter_mut().for_each(|it| it.note_boot(now));
                 caller.question = Some(BootQuestion { head, reading, look, told: None });
                 caller.pin = self.files.find(head).map(|needs| (needs, now + PIN_PATIENCE));
+                let space = self.manifests.latest().space();
+                if space > caller.manifest.space() {
+                    around.send(link, FromStore::Superseded(LargerSpace(space).encode()));
+                }
                 self.mending.hurry();
                 self.show_later_groups(link, &self.launches[&link].manifest, around);
             }

@@ -17,7 +17,7 @@ use crate::disk::DiskReply;
 use crate::{Error, Refusal, Stall};
 use bytes::Bytes;
 use std::collections::BTreeMap;
-use tallyguard_copies::{ChangedZones, FromStore, LinkRefusal, Shortfall, ToStore};
+use tallyguard_copies::{ChangedZones, FromStore, LargerSpace, LinkRefusal, Shortfall, ToStore};
 use tallyguard_layout::{Listed, Needs, counter_of};
 use tallyguard_protocol::group::{RecoveredHeadWord, ZoneIndex, vouching_pairs};
 use tallyguard_protocol::ids::Digest;
@@ -37,6 +37,8 @@ pub(super) struct HeadSearch {
     fetches: Vec<(Listed, RangeRead)>,
     /// What each store's host knows of the groups that follow this launch's.
     changed_zones: BTreeMap<u8, ChangedZones>,
+    /// Each knows of a manifest with more space than this launch's.
+    pub with_more_space: StoreSet,
     disputes: Disputes,
     /// Some bytes have come since the last tick.
     is_fetching: bool,
@@ -70,6 +72,7 @@ impl HeadSearch {
             standings: BTreeMap::new(),
             fetches: Vec::new(),
             changed_zones: BTreeMap::new(),
+            with_more_space: StoreSet::default(),
             disputes: Disputes::default(),
             is_fetching: false,
             ticks_with_a_receipt: 0,
@@ -99,6 +102,9 @@ impl HeadSearch {
             FromStore::Receipt { digest, log } if digest == self.head => StoreStanding::Holds(log),
             FromStore::Lacks { digest, why } if digest == self.head => StoreStanding::Lacks(why),
             FromStore::Located { log: Some(log), .. } => return self.disputes.note(store, log),
+            FromStore::Superseded(ref space) if LargerSpace::decode(space).is_some() => {
+                return self.with_more_space.set(store, true);
+            }
             FromStore::Superseded(ref zones) => {
                 return self
                     .changed_zones

@@ -19,6 +19,10 @@ impl SignedSpace {
         Self { quota, used: 0, lengths: Vec::new() }
     }
 
+    pub fn quota(&self) -> u64 {
+        self.quota
+    }
+
     pub fn used(&self) -> u64 {
         self.used
     }

@@ -8,6 +8,7 @@ use super::bootable::BootableCheck;
 use super::claimant::Claimant;
 use super::group::check_group;
 use super::load::{LoadStep, Loader};
+use super::log::Log;
 use super::recovered_head::RecoveredHeads;
 use super::replay::Loaded;
 use super::segment_check::SegmentCheck;
@@ -52,6 +53,8 @@ pub(super) struct DiskCheck {
     signed_group: Option<SignedGroup>,
     pub options: Options,
     pub recovered: RecoveredHeads,
+    /// The launch's signed space, if a larger one has been signed.
+    pub earlier_space: Option<u64>,
     /// None with copies, whose receipts stand for it.
     segments: Option<SegmentCheck>,
     purpose: Purpose,
@@ -88,6 +91,7 @@ impl DiskCheck {
             signed_group: group,
             options,
             recovered: RecoveredHeads::default(),
+            earlier_space: None,
             purpose,
             stage: CheckStage::Listing,
             head: Record::UNBORN,
@@ -310,12 +314,32 @@ impl DiskCheck {
             || Bug::VanishedSegmentEarnsAFence.is_planted()
                 && self.segments.as_ref().is_some_and(SegmentCheck::has_only_vanished);
         let refusal = refusal.or(segments.err());
+        if refusal.is_none() && self.purpose != Purpose::Verify {
+            self.check_the_space()?;
+        }
         if !claimant.judge(refusal.map_or(Ok(()), Err), is_whole)? {
             return Ok(None);
         }
         // The files may be a copy that was never synced, and new writes will rest on it.
         self.stage = CheckStage::Syncing;
         Ok(Some(DiskOp::Sync(self.loaded.files())))
+    }
+
+    /// A launch that could only delete must not depose an owner, or go before a standby, that can write.
+    fn check_the_space(&mut self) -> Result<(), Error> {
+        let (Some(space), head) = (self.earlier_space.take(), self.head) else { return Ok(()) };
+        let mut rule = Log::new(self, &head).rule(&self.loaded.store);
+        rule.capacity = space;
+        let can_rewrite = rule.segments.is_none() && rule.rewrite_fits();
+        if rule.room_for_writes() > 0
+            || can_rewrite && rule.after_a_checkpoint().room_for_writes() > 0
+        {
+            return Ok(());
+        }
+        Err(Error::BadLaunch(format!(
+            "this manifest's signed space of {space} bytes leaves the volume no room to write, and a larger \
+             one has been signed; launch it with the volume's latest manifest, or sign a larger --space"
+        )))
     }
 
     /// A busy owner can remove a head's files before a far boot hears of that head. The later ones can

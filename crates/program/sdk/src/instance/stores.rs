@@ -27,6 +27,11 @@ pub enum StoresWord {
     AskTheMesh,
     /// Stores in two zones say that the head names a later group than this launch's.
     GroupIsReplaced,
+    /// Stores in two zones know of a manifest with a larger space. It comes just before the end of a listing.
+    SpaceWasRaised {
+        /// This launch's, in bytes.
+        own: u64,
+    },
 }
 
 impl Instance {
@@ -37,6 +42,9 @@ impl Instance {
                 return owner.healing.iter_mut().for_each(Healing::note_progress);
             }
             (StoresWord::ShowLife, Storage::Owning(owner)) => owner.show_life(&mut self.bare),
+            (StoresWord::SpaceWasRaised { own }, Storage::Booting(check)) => {
+                return check.earlier_space = Some(own);
+            }
             _ => {}
         }
         self.with_bare(|bare| match (word, bare.claimant()) {
