@@ -1,4 +1,4 @@
-//! Keeps one volume from taking all of a pool's threads.
+//! Keeps a few volumes from taking all of a pool's threads.
 //!
 //! A bad sector can stall every read of one file for minutes, and each link may ask for hundreds.
 
@@ -10,7 +10,15 @@ use tallyguard_store_core::{ShelfJob, ShelfOp};
 /// One pool's.
 pub(crate) struct VolumeShares {
     most_threads: usize,
-    busy: Mutex<HashMap<VolumeId, VolumeJobs>>,
+    /// Once this many are at work, the pool's others take only the job of a volume that has none running.
+    shared_threads: usize,
+    busy: Mutex<BusyVolumes>,
+}
+
+#[derive(Default)]
+struct BusyVolumes {
+    jobs: HashMap<VolumeId, VolumeJobs>,
+    threads: usize,
 }
 
 #[derive(Default)]
@@ -20,11 +28,11 @@ struct VolumeJobs {
 }
 
 impl VolumeShares {
-    pub fn new(most_threads: usize) -> Self {
-        Self { most_threads, busy: Mutex::default() }
+    pub fn new(most_threads: usize, shared_threads: usize) -> Self {
+        Self { most_threads, shared_threads, busy: Mutex::default() }
     }
 
-    fn busy(&self) -> MutexGuard<'_, HashMap<VolumeId, VolumeJobs>> {
+    fn busy(&self) -> MutexGuard<'_, BusyVolumes> {
         self.busy.lock().expect("a panic ends the process")
     }
 
@@ -39,23 +47,25 @@ impl VolumeShares {
     }
 
     fn enter(&self, volume: VolumeId, job: ShelfJob) -> Option<ShelfJob> {
-        let mut busy = self.busy();
-        let jobs = busy.entry(volume).or_default();
-        if jobs.threads == self.most_threads {
-            jobs.waiting.push_back(job);
+        let busy = &mut *self.busy();
+        let jobs = busy.jobs.entry(volume).or_default();
+        jobs.waiting.push_back(job);
+        let is_crowded = jobs.threads > 0 && busy.threads >= self.shared_threads;
+        if is_crowded || jobs.threads == self.most_threads {
             return None;
         }
-        jobs.threads += 1;
-        Some(job)
+        (jobs.threads, busy.threads) = (jobs.threads + 1, busy.threads + 1);
+        jobs.waiting.pop_front()
     }
 
     fn next_or_leave(&self, volume: VolumeId) -> Option<ShelfJob> {
-        let mut busy = self.busy();
-        let jobs = busy.get_mut(&volume).expect("this thread is counted");
+        let busy = &mut *self.busy();
+        let jobs = busy.jobs.get_mut(&volume).expect("this thread is counted");
         let next = jobs.waiting.pop_front();
         jobs.threads -= usize::from(next.is_none());
+        busy.threads -= usize::from(next.is_none());
         if jobs.threads == 0 {
-            busy.remove(&volume);
+            busy.jobs.remove(&volume);
         }
         next
     }

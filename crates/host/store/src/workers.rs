@@ -16,6 +16,8 @@ const WRITERS: usize = 32;
 const READERS: usize = 32;
 /// Of either pool.
 const THREADS_OF_A_VOLUME: usize = 16;
+/// Beside those, for volumes that have no job running.
+const FIRST_JOBS: usize = 16;
 const GREETERS: usize = 2;
 
 type HandshakeStep = (Token, Weak<()>, StoreLink, Vec<u8>);
@@ -85,14 +87,18 @@ impl StoreWorkers {
     pub fn start(disk: &DiskUser, mail: &ShellMail) -> io::Result<Self> {
         let disk_pool = |name, threads| {
             let (disk, mail) = (disk.clone(), mail.clone());
-            let shares = Arc::new(VolumeShares::new(THREADS_OF_A_VOLUME));
-            spawn_pool(name, threads, move |jobs: &mut dyn Iterator<Item = ShelfJob>| {
-                let run = |job| {
-                    let (ticket, result) = disk.run(job);
-                    mail.post(WorkerNews::Disk(ticket, result));
-                };
-                jobs.for_each(|job| shares.run(job, run));
-            })
+            let shares = Arc::new(VolumeShares::new(THREADS_OF_A_VOLUME, threads));
+            spawn_pool(
+                name,
+                threads + FIRST_JOBS,
+                move |jobs: &mut dyn Iterator<Item = ShelfJob>| {
+                    let run = |job| {
+                        let (ticket, result) = disk.run(job);
+                        mail.post(WorkerNews::Disk(ticket, result));
+                    };
+                    jobs.for_each(|job| shares.run(job, run));
+                },
+            )
         };
         let mail = mail.clone();
         let greet = move |jobs: &mut dyn Iterator<Item = HandshakeStep>| {

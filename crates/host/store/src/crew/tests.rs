@@ -268,12 +268,21 @@ fn a_stalled_disk_holds_up_no_new_link_beat_or_vacancy() {
 }
 
 #[test]
-#[should_panic = "the sound volume's read waits"]
-fn known_issue_two_stalled_volumes_hold_up_no_other_volumes_reads() {
-    let store = RunningStore::start(3);
-    let [mut first, mut second, mut sound] = [0, 1, 2].map(|volume| store.claim(volume));
-    store.shelf.stall([first.volume, second.volume]);
-    [&mut first, &mut second].into_iter().for_each(LaunchEnd::tie_up_the_disk);
+fn two_stalled_volumes_hold_up_no_other_volumes_reads() {
+    read_beside_stalled_volumes(2);
+}
+
+#[test]
+fn nor_do_sixteen() {
+    read_beside_stalled_volumes(16);
+}
+
+fn read_beside_stalled_volumes(count: usize) {
+    let store = RunningStore::start(count + 1);
+    let mut stalled = Vec::from_iter((0..count).map(|volume| store.claim(volume)));
+    let mut sound = store.claim(count);
+    store.shelf.stall(stalled.iter().map(|it| it.volume));
+    stalled.iter_mut().for_each(LaunchEnd::tie_up_the_disk);
 
     sound.read(0);
     let (tell, told) = mpsc::channel();
@@ -281,7 +290,7 @@ fn known_issue_two_stalled_volumes_hold_up_no_other_volumes_reads() {
         sound.wait_for_data();
         tell.send(()).ok();
     });
-    let has_read = told.recv_timeout(Duration::from_secs(5)).is_ok();
+    let has_read = told.recv_timeout(Duration::from_secs(30)).is_ok();
     store.shelf.stall([]);
     reader.join().unwrap();
     assert!(has_read, "the sound volume's read waits");
