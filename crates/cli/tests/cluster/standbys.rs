@@ -88,7 +88,24 @@ fn a_standby_takes_over_from_a_launch_that_began_on_a_full_disk() {
     }
 }
 
-/// So no standby takes over from it, until `volume promote`.
+#[test]
+fn a_waiting_standby_takes_over_from_an_owner_that_never_had_room() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    std::fs::DirBuilder::new().mode(0o555).create(mesh.scratch("disk")).unwrap();
+    let mut owner = Program::start(&mut command(&mesh, "disk")).booted();
+    for is_killed in [false, true] {
+        let next = standby(&mesh, "disk");
+        assert_eq!(owner.get("key"), None, "it is deposed only once it has ended");
+        if is_killed {
+            signal(owner.pid(), Signal::KILL);
+        }
+        owner.finish();
+        owner = Program::of(next).booted();
+    }
+    assert_eq!(promotions_in(mesh.scratch("disk")), 0);
+}
+
+/// So no standby that starts after its end takes over, until `volume promote`.
 #[test]
 #[should_panic = "it left no promotion"]
 fn known_issue_an_owner_that_never_had_room_promotes_a_standby() {

@@ -48,6 +48,14 @@ impl LockNotice {
         })
     }
 
+    /// For a reader that must not take a failed look for a withdrawal.
+    pub fn is_posted(dir: &Dir, topic: &str) -> std::io::Result<bool> {
+        let [slot, ..] = slots_of(topic);
+        let mut found = byte_lock(libc::F_WRLCK, slot..slot + SLOT_BYTES);
+        fcntl(dir, FcntlArg::F_GETLK(&mut found))?;
+        Ok(i32::from(found.l_type) == libc::F_RDLCK)
+    }
+
     /// Whether anyone has posted under `topic`, other than through `dir` and its clones.
     pub fn is_anothers(dir: &Dir, topic: &str) -> bool {
         let [slot, ..] = slots_of(topic);

@@ -3,7 +3,10 @@
 //! Each standby makes that file for itself before it can claim, and keeps it locked until its instance or
 //! its process ends. The file counts once the lock has gone, or it has the [`DeathMark`]. It holds its own
 //! identity, so a copy of it promotes nobody. All this only prevents accidents: a host can always stop an owner.
+//!
+//! A launch with no room for the file posts a [`LockNotice`] too. A standby that has seen that is promoted when it ends.
 
+use super::notice::LockNotice;
 use super::{DirDisk, is_held_by_its_maker, no_threads, tell_host, with_signals_blocked};
 use crate::death_mark::{DEAD, DeathMark, DeathWord};
 use crate::{Error, Link, Options, Standby, StandbyControl, StandbyState, Volume};
@@ -11,7 +14,7 @@ use std::fs::{File, Permissions};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::sync::mpsc::{self, Sender};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, UNIX_EPOCH};
 use tallyguard_enclave::{Dir, Enclave};
 use tallyguard_protocol::ids::{Hash, OwnerId};
@@ -69,15 +72,17 @@ struct OwnPromotion {
     dir: Dir,
     me: OwnerId,
     mark: Mutex<Option<DeathMark>>,
+    notice: OnceLock<LockNotice>,
 }
 
 impl OwnPromotion {
     /// Fails only for lack of a thread, since a launch on a full disk can still serve reads.
     fn start(dir: Dir, me: OwnerId) -> io::Result<Arc<Self>> {
-        let own = Arc::new(Self { dir, me, mark: Mutex::default() });
+        let own = Arc::new(Self { dir, me, mark: Mutex::default(), notice: OnceLock::new() });
         let Err(error) = own.make() else { return Ok(own) };
+        own.notice.get_or_init(|| LockNotice::post(&own.dir, &name(me), 0));
         tell_host(format_args!(
-            "standby: until this launch can write a file, none will take over from it unless promoted: {error}"
+            "standby: until this launch can write a file, only a standby that waits beside it will take over unless promoted: {error}"
         ));
         let weak = Arc::downgrade(&own);
         let retry = move || {
@@ -145,14 +150,21 @@ pub(super) async fn stand_by(
 }
 
 fn watch(dir: &Dir, standby: &StandbyControl, to_remove: &Sender<Vec<String>>) {
-    let (mut told, mut promoted) = (None, None);
+    let (mut told, mut promoted, mut noticed) = (None, None, None);
+    let mut has_ended = |owner| match LockNotice::is_posted(dir, &name(owner)) {
+        Ok(false) if noticed == Some(owner) => Ok(true),
+        is_posted => {
+            noticed = if let Ok(true) = is_posted { Some(owner) } else { noticed };
+            Promotion::is_given(dir, &name(owner))
+        }
+    };
     for looks in [true, false].into_iter().cycle() {
         if looks {
             standby.keep_up();
         }
         match standby.state() {
             StandbyState::Following { epoch, owner } if epoch > 0 && promoted != Some(epoch) => {
-                let is_given = owner.map_or(Ok(false), |it| Promotion::is_given(dir, &name(it)));
+                let is_given = owner.map_or(Ok(false), &mut has_ended);
                 if let Ok(true) = is_given {
                     // Only a list from before the claim is sure to lack a successor's file.
                     let _ = to_remove.send(Promotion::released(dir));
