@@ -86,11 +86,8 @@ fn a_volumes_first_write_is_acked_beside_a_revoked_host_and_a_store_of_0_7() {
 }
 
 #[test]
-#[should_panic(expected = "the seeded volume takes no write")]
-fn known_issue_so_is_that_of_a_seeded_volume_with_a_checkpoint() {
-    let Some(release) = binary_of("0.7") else {
-        panic!("untried, so it may be that the seeded volume takes no write");
-    };
+fn so_is_that_of_a_seeded_volume_with_a_checkpoint() {
+    let Some(release) = binary_of("0.7") else { return };
     let mut operator = rehearse(&release, SET_UP);
     operator.shell(STORES);
     operator.shell(

@@ -368,6 +368,7 @@ impl Replica {
     }
 
     pub fn fetched(&mut self, news: StreamNews, around: &mut Surroundings) {
+        let Some(news) = self.take_shown(news, around) else { return };
         let Some((fetch, at)) = self.fetches.find(news.stream.number) else { return };
         let Transfer { stage: TransferStage::Reading(draft), runner, .. } =
             &mut fetch.transfers[at]

@@ -18,6 +18,7 @@ mod proofs;
 mod race;
 mod scrub;
 mod seconds;
+mod shown_files;
 mod sweep;
 mod touches;
 mod transfer;
@@ -42,6 +43,7 @@ use looks::{DirectoryLooks, ToolQuestion};
 use proofs::LossProofs;
 use scrub::Scrub;
 use seconds::Seconds;
+use shown_files::ShownFiles;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
@@ -110,6 +112,7 @@ pub(crate) struct Replica {
     looks: DirectoryLooks,
     counts: Vec<ToolQuestion>,
     seconds: Seconds,
+    shown_files: Vec<ShownFiles>,
     lateness: Lateness,
     /// When the store will next advance it, for want of any input.
     pub wake_at: Duration,
@@ -169,6 +172,7 @@ impl Replica {
             looks,
             counts: Vec::new(),
             seconds: Seconds::default(),
+            shown_files: Vec::new(),
             lateness: Lateness::default(),
             wake_at: Duration::MAX,
         }
@@ -375,6 +379,7 @@ impl Replica {
     fn forget_files(&mut self, around: &mut Surroundings) {
         self.end_chore(around);
         self.abandon_fetches(around);
+        self.forget_shown_files(around);
         self.inflows.clear();
         self.touched.clear();
         (self.files, self.verified, self.mending, self.proofs) = Default::default();

@@ -4,7 +4,7 @@
 //! machine in another zone, a store gives a receipt only once a third zone, or another host of that one, has *seconded*
 //! it by saying that it has the same state. Any ack then rests on two zones' stores that are not revoked.
 
-use super::Replica;
+use super::{Replica, ReplicaStage};
 use crate::LinkNumber;
 use crate::surroundings::Surroundings;
 use crate::wake::NextWake;
@@ -77,8 +77,7 @@ impl Replica {
             wake.is_due(second.ask_at);
             let question = ToStore::AskCover { id: second.id, volume: self.id, head: digest };
             // A store of 0.7 gives no cover until a head has named a group, but it does locate a synced log.
-            let may_locate =
-                self.manifests.settled.is_none() && self.only_file_of(digest).is_some();
+            let may_locate = self.manifests.settled.is_none() && digest != Digest::EMPTY;
             for peer in peers {
                 if around.peers.is_up(peer) {
                     around.tell_peer(peer, question.clone());
@@ -98,15 +97,20 @@ impl Replica {
         }
     }
 
-    /// The log of a state that needs no other file.
-    fn only_file_of(&self, digest: Digest) -> Option<Listed> {
-        self.files.find(digest).filter(|it| it.inventory.files.is_empty())?.log
-    }
-
-    /// A peer that has synced the only file of a state has seconded it.
-    pub fn seconded_by_log(&mut self, peer: PublicKey, digest: Digest, log: Listed) {
+    /// A peer that has synced a state's log has seconded it, once it has shown the other files.
+    pub fn seconded_by_log(
+        &mut self,
+        peer: PublicKey,
+        digest: Digest,
+        log: Listed,
+        around: &mut Surroundings,
+    ) {
         let sought = self.seconds.sought.iter().find(|it| it.digest == digest).map(|it| it.id);
-        if let Some(id) = sought.filter(|_| self.only_file_of(digest) == Some(log)) {
+        let needs = self.files.find(digest).filter(|it| it.log == Some(log));
+        if let Some((id, needs)) = sought.zip(needs)
+            && self.manifests.settled.is_none()
+            && self.has_shown(peer, &needs.inventory.files, around)
+        {
             self.seconded(peer, id);
         }
     }
@@ -117,6 +121,9 @@ impl Replica {
 
     /// Answers the peers, and forgets the seconds for which no receipt waits any more.
     pub(super) fn settle_seconds(&mut self, around: &mut Surroundings, wake: &mut NextWake) {
+        if self.manifests.settled.is_some() || self.stage != ReplicaStage::Open {
+            self.forget_shown_files(around);
+        }
         self.seconds.sought.retain_mut(|it| std::mem::take(&mut it.is_wanted));
         for owed in std::mem::take(&mut self.seconds.owed) {
             let verdict = self.verdict_on(owed.digest);

@@ -386,7 +386,7 @@ impl StoreCore {
                 self.around.peers.reads.note_answer(machine);
                 self.with(volume, |it, around| {
                     if let Some(log) = log.filter(|_| !around.is_revoked(machine)) {
-                        it.seconded_by_log(machine, head, log);
+                        it.seconded_by_log(machine, head, log, around);
                     }
                     it.located(machine, head, log, around);
                 });

@@ -52,6 +52,27 @@ fn a_new_volume_is_written_beside_a_revoked_store() {
 }
 
 #[test]
+fn a_peer_with_only_the_log_of_a_first_write_does_not_second_it() {
+    let mut world = World::new(3, 0);
+    revoke(&mut world);
+    let mut owner = world.boot();
+    let (segment, record) = (owner.pen().segment(900, false), owner.pen().record(1));
+    let [first, _, last] = [0, 1, 2].map(|store| owner.links[store].unwrap());
+    record.iter().for_each(|piece| world.send(2, last, ToStore::Append(piece.clone())));
+    world.wait(SECOND);
+    world.sabotage(2).set_full(true);
+    for piece in [segment, record].concat() {
+        world.send(0, first, ToStore::Append(piece));
+    }
+    world.wait(5 * SECOND);
+    let digest = owner.pen().digest;
+    assert!(world.receipts(&owner, digest).is_empty());
+
+    world.sabotage(2).set_full(false);
+    assert!(world.run_until(60 * SECOND, |it| it.receipts(&owner, digest).contains(&0)));
+}
+
+#[test]
 fn a_store_that_learns_of_its_own_revocation_gives_no_receipt() {
     let mut world = World::new(3, 0);
     let mut owner = world.filled();
