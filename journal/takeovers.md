@@ -7,9 +7,9 @@ exactly like a well owner behind a partition. Only the cell, which both reach, c
 
 ## The rule
 
-**In doubt a standby watches the head, and the owner keeps its place by writing.** `TakeoverRule` in the SDK has the standby's half, and `OwnerPresence`
-the owner's. The rule holds back the boot's listing. A claim names the head that was read before the wait, so any write defeats it, and watching costs no
-reading. A standby no longer fences, unless it has a later group or was promoted by hand.
+**In doubt a standby watches the head, and the owner keeps its place by moving it.** An idle one does that with [pulses](pulses.md). `TakeoverRule` in the SDK has the standby's half, and `OwnerPresence`
+the owner's. The rule holds back the boot's listing. A claim names the head that was read before the wait, so any write defeats it.
+A standby no longer fences, unless it has a later group or was promoted by hand.
 
 | A standby with receipts from two zones that miss the owner | Waits |
 |---|---|
@@ -39,15 +39,13 @@ The model tries 1,923,312 steady cases of six hosts, with the owner on each and 
 | Empty writes only when two *homes* are out of reach | 265,080 | 0 |
 | The rule | 0 | 0 |
 
-So the owner must write whenever it misses stores in two zones, and one of them is a home or has stood in. At first it also wrote for two empty
-spares, which [could cost a volume its data](bugs/Z813-empty-records-cost-an-idle-volume-its-data.md). That is 126 bytes each 750 ms for an idle volume, and a checkpoint
-clears them at the usual 8 MiB. At a whole second it also wrote the proof of each ack, which made two appends a second.
+So the owner must show life whenever it misses stores in two zones. At first it wrote empty records, which [pulses](pulses.md) have replaced.
 
 These were weighed and left:
 
 - **A new standby that always doubts.** Every start of a stopped volume, and every rolling restart, would take 3 s more.
 - **Doubt after any lost claim.** An owner that the mesh's answers no longer reach still moves its head with each resend, and would keep its place.
-- **Reading the head again after the wait.** It saves a lost claim, but a standby with a later group would never load, and so never learn that it may fence.
+- **Reading the head again after the wait.** It saves a load, but a standby with a later group would never learn that it may fence. So the second reading comes after the load.
 - **A store's word that the owner has left, and is not just silent.** It would end a wait in rare cases, and needs a message that 0.7 hangs up on.
 
 ## Less load
@@ -90,12 +88,10 @@ releases. Every busy volume now calls its spares, which took the saving, and tho
 
 ## What is left
 
-- An idle owner of 0.7 writes no empty records. A partition that leaves it only a stand-in lets a new standby replace it. Upgrade a volume's units together.
+- An idle owner of 0.7 sends no pulses. A partition that leaves it only a stand-in lets a new standby replace it. Upgrade a volume's units together.
 - An owner that is being slow on two disks at the moment of a partition may not move its head in time.
 - A standby that holds a trial loads the volume for each claim, and keeps it until the owner is heard again.
-- A recovery that loses an empty record [stops the volume](bugs/Z813-empty-records-cost-an-idle-volume-its-data.md).
-- Two spares that stand in [unknown to an idle owner](bugs/Z855-unknown-stand-ins-depose-an-idle-owner.md) let a standby replace it.
-- An owner writes no empty record inside a transaction, and may [dial no restarted store](bugs/Z880-a-long-transaction-keeps-its-owner-from-dialling-a-restarted-store.md).
+- An owner sends no pulse inside a transaction.
 - Owners with one copy do not read their heads while idle.
 
 ## The tests

@@ -10,10 +10,13 @@ Found by: the tester of the core. It is in release 0.5.
 
 **Fix.** It tries four times a second until it has the file. It also tries before its boot returns, when it has just removed its predecessor's.
 
-**What is left.** An owner that never has room for the file promotes nobody. Run `volume promote` once there is room.
+Meanwhile it holds a lock on the directory, which takes no room. A standby that has seen that lock takes over when it goes.
+
+**What is left.** A standby that starts only after such an owner has ended. That owner could leave no trace, so it looks like one that runs in another
+directory. Run `volume promote` once there is room.
 
 **Rejected.** Making no claim without the file. Nobody would then serve reads on a full disk.
 
-**Tests.** `a_standby_takes_over_from_a_launch_that_began_on_a_full_disk` and `known_issue_an_owner_that_never_had_room_promotes_a_standby`, in `crates/cli/tests/cluster/standbys.rs`.
+**Tests.** `a_standby_takes_over_from_a_launch_that_began_on_a_full_disk`, `a_waiting_standby_takes_over_from_an_owner_that_never_had_room` and `known_issue_an_owner_that_never_had_room_promotes_a_standby`, in `crates/cli/tests/cluster/standbys.rs`.
 
-**Cost.** One thread, while the file is missing.
+**Cost.** One thread, while the file is missing, and one more system call at each of a standby's looks.

@@ -17,7 +17,7 @@ silent, ended its links, and so stopped beating. So while that thread has not ca
 
 **Cost.** The link's thread wakes once more for each beat at which something is due or awaited, so four times a second at most. There is no new thread.
 
-**What is left.** An owner inside a transaction writes no empty record, so a partition at that time can depose it. The manual says so.
-Nor does it [dial a restarted store](Z880-a-long-transaction-keeps-its-owner-from-dialling-a-restarted-store.md) while the link's thread waits.
+**What is left.** An owner inside a transaction sends no [pulse](../pulses.md), so a partition at that time can depose it. The manual says so.
+The fix of [Z880](Z880-a-long-transaction-keeps-its-owner-from-dialling-a-restarted-store.md) has since let the timers run.
 
 **What its tester tried.** Its three cases pass, and so does a transaction of 25 s in which two stores restart before the owner's reading of its head is due. After that reading the owner dials no restarted store, and a standby deposes it (Z880).

@@ -21,4 +21,5 @@ A pause before the first empty record would only move the moment at which the se
 
 **What its tester tried.** Ten volumes of up to 30 MB, after up to ten launches, read and then closed in a second with two zones off, and about 9,500 reads beside six successors gave no stale answer. A reader of a volume with merges left over still cannot read (Z882).
 
-**What is left.** An empty record can [start a merge](Z882-an-empty-record-starts-merges-and-stops-reads.md), whose own record stops reads.
+**Since then.** An empty record could also [start a merge](Z882-an-empty-record-starts-merges-and-stops-reads.md), whose own record stopped reads.
+[Pulses](../pulses.md) have replaced those records and this fix. The test is now `an_idle_owner_reads_and_closes_while_two_zones_are_lost_in_turn`.

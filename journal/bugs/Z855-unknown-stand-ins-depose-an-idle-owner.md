@@ -1,6 +1,6 @@
 # Two stand-ins that an idle owner has not heard of let a standby depose it
 
-Status: open
+Status: fixed, and never released
 Found by: the author of the fix for [Z813](Z813-empty-records-cost-an-idle-volume-its-data.md), in the model
 
 **How it shows.** The owner reaches every home. Two spares that it cannot reach stand in, for any reason. They miss the owner, and a standby that reaches
@@ -10,7 +10,8 @@ The model counts 30,468 of 1,923,312 cases. It gives the head to stand-ins that 
 
 **Cause.** The owner takes those spares for empty, and so writes no empty records.
 
-**Why it stays.** To write whenever two spares are away prevents it, but then a recovery from old logs can stop an idle volume for good, which is worse.
-A whole fix for Z813 would allow that again. So would a word from a holder to the owner, that a spare has fetched the head.
+**Fix.** The owner sends [pulses](../pulses.md) whenever it misses any stores in two zones. They cost a recovery nothing, so they need no rationing.
 
-**Test.** `known_issue_two_spares_that_stand_in_unknown_to_an_idle_owner_do_not_depose_it`, in the model of takeovers.
+**Test.** The model's `no_well_owner_is_deposed_and_no_volume_is_stuck`. Its `each_rule_is_needed` has the old rule as `OwnerIgnoresUnknownStandIns`.
+
+**Cost.** An advance each 750 ms for each idle volume beside two stopped spares.

@@ -1,6 +1,6 @@
 # A long transaction keeps its owner from dialling a restarted store
 
-Status: open
+Status: fixed, and never released
 Found by: a tester of the fix for [Z811](Z811-a-long-transaction-stops-the-beats.md)
 
 **How it shows.** A Rust program idled for 18 s, and then ran a transaction of 25 s. Two homes' stores restarted meanwhile, one after the other. The standby
@@ -11,15 +11,15 @@ A transaction of 17 s that began straight after a write failed too, in two runs 
 sees a link end or dials again, so the beats go into dead sockets. In the first case that input is the idle owner's reading of its head, which is new
 since 0.7. In the second it is the tick or the alarm that follows a write. By the code, the check of files each minute does the same, in 0.7 too.
 
-**Why it stays.** It was found too late for a tester to try a fix. Three were read through, and none has been built:
+**Fix.** If the volume is held at a beat, the beats' thread reads the stores' sockets itself, and leaves what is due to the volume in a queue. Other
+readers now also hand over all of a read before they wait for the volume, so no link's messages change places. The timers run throughout a
+transaction, and Z811's rule that stopped them is gone.
 
-- **Only try the lock for the reading and the check of files.** That is small, but leaves the second case. Ticks, alarms, the mesh's replies and the
-  stores' receipts all wait for the same lock on the same thread.
-- **Leave every input to whoever releases the lock.** That changes the path of every write, and the order of inputs. And a second caller that blocks
-  reads the sockets in that thread's place, so it can hold them while it waits for the lock.
-- **Give the stores' main links a reader that never calls the volume.** That is whole, but costs a wake-up for each write, unless that reader steps in
-  only while the other is held up. It looks the most promising.
+**Tests.** `an_owner_dials_a_restarted_store_during_a_transaction`, in the SDK, and `a_link_is_greeted_and_seen_to_end_with_no_event` for the sockets. The
+first has a network of its own, which had to learn the new `StoreInbox::beat`. Both of the tester's scripts pass on real sockets.
 
-**Test.** `known_issue_an_owner_dials_a_restarted_store_during_a_transaction`, in the SDK, shows the first case. `an_idle_owner_dials_a_restarted_store` is its control.
+**Cost.** Up to six reads of a socket for each beat that finds the volume held, and one more lock for each event of a store's socket. A bulk link
+whose thread waits for a transaction of over 4 s may be dialled again.
 
-**What its tester tried.** No fix landed, so nothing was tried.
+**What was left.** Only trying the lock leaves ticks and replies, which wait on the same thread. Leaving every input to whoever releases the lock
+changes the path of every write.

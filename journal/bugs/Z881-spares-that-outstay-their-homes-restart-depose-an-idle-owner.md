@@ -1,6 +1,6 @@
 # Spares that outstay their homes' restarts let a standby depose an idle owner
 
-Status: open
+Status: fixed, and never released
 Found by: a tester of the fix for [Z813](Z813-empty-records-cost-an-idle-volume-its-data.md)
 
 **How it shows.** This is [Z855](Z855-unknown-stand-ins-depose-an-idle-owner.md) on real processes, with no link between stores cut. In a group of six, an idle
@@ -10,7 +10,9 @@ after the last home was back, the standby took over, in two runs of two. Nothing
 **Cause.** `OwnerPresence::note_ack` ends the empty records at the first ack with every home linked, as if that write left the spares behind. But a stand-in
 stays for a minute or more after its home's return, and fetches each new head from its peers. By the code, the one write after a boot fails in the same way.
 
-**Why it stays.** No fix has been tried. To go on writing for as long as a stand-in may stay would widen Z813, which is worse. A holder's word to the owner,
-that a spare has the head, would mend both this and Z855, but is a new message.
+**Fix.** That of Z855: the owner sends [pulses](../pulses.md) whenever it misses any stores in two zones, and guesses nothing about their copies.
 
-**Test.** It shares Z855's, `known_issue_two_spares_that_stand_in_unknown_to_an_idle_owner_do_not_depose_it`. No test restarts the homes.
+**Test.** `stand_ins_that_an_idle_owner_has_never_heard_of_do_not_depose_it`, in the simulator. It catches the planted bugs `OwnerNeverDefends` and
+`StandbyIgnoresPulses`.
+
+**Cost.** That of Z855.
