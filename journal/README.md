@@ -172,6 +172,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Noticing lost writes in a group of six](lost-writes-among-spares.md) | Which stores must a boot hear after a recovery? |
 | | [One zone's proof of lost writes](proof-from-one-zone.md) | How can one store stop a boot, when a hostile one must not? |
 | | [One rule for takeovers](takeovers.md) | How does a standby tell a lost zone from a well owner behind a partition? |
+| | [How an idle owner shows that it lives](pulses.md) | How does it move the head with no record, no store and no change to a cell? |
 | | [The disk over stores](disk-over-stores.md) | How does a program write to, boot from and take over through its stores, and what does a write cost? |
 | | [Work that is moving](moving-work.md) | How does a burst drain over a slow link, with no link dropped and no owner deposed? |
 | | [What a write costs a store](store-threads.md) | Where do its CPU and wake-ups go, and which thread should use the disk? |
