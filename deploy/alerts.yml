@@ -369,8 +369,9 @@ groups:
 
   - name: tallyguard-attacks
     rules:
+      # A lost claim is left out. Its launch never ran, and two standbys race at every takeover.
       - alert: TallyguardInstanceFenced
-        expr: sum by (cell, reason) (increase(tallyguard_refused_total{reason=~"fenced|claim_lost"}[10m])) > 0
+        expr: sum by (cell, reason) (increase(tallyguard_refused_total{reason="fenced"}[10m])) > 0
         labels: { severity: ticket }
         annotations:
           summary: Two instances of one volume ran at once in cell {{ $labels.cell }}.

@@ -10,6 +10,7 @@ mod dev_time;
 mod enclave;
 mod errands;
 mod failure;
+mod kept_images;
 mod known_addresses;
 mod launch_warnings;
 mod launcher;

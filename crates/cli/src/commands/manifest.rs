@@ -1,5 +1,6 @@
 use crate::args::{CellArg, CopiesArg, SignerArg, TimeoutArg, VolumesArg};
 use crate::failure::Failure;
+use crate::kept_images;
 use crate::output::OutputMode;
 use clap::builder::NonEmptyStringValueParser;
 use serde_json::json;
@@ -104,6 +105,8 @@ enum Verb {
         #[command(flatten)]
         timeout: TimeoutArg,
         /// The directory for the VOLUME.manifest files. Earlier ones are replaced.
+        ///
+        /// A pack's file server or interpreter is kept in its folder `images`. Give hosts that too.
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
         /// The program's arguments. They are signed, so no host can change them.
@@ -210,6 +213,9 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
                     logging::say(format_args!(
                         "warning: {count} of these manifests are below their cell's floors, and will not boot"
                     ));
+                }
+                if path != image.path {
+                    kept_images::keep(&path, hash, &out)?;
                 }
                 manifests::write_all(&out, signed)
             };

@@ -4,6 +4,7 @@ use crate::args::{CopiesArg, MachineArg, MeshArg, PlatformArg, seconds};
 use crate::dev_proxy::{DevMount, DevProxy};
 use crate::dev_time;
 use crate::failure::{self, Exit, Failure};
+use crate::kept_images;
 use crate::launch_warnings;
 use crate::launcher::Launcher;
 use crate::mounting::MountFlags;
@@ -106,6 +107,7 @@ pub fn run(mut args: Args, _: OutputMode) -> Result<()> {
     let report = |error| Exit(failure::report(&error, OutputMode::new(true)));
     let mounted = pack_for_dev(&mut args).map_err(report)?;
     let (_helpers, stops, enclave) = launch(&args, mounted).map_err(report)?;
+    OutputMode::tell_systemd();
     let wait = || Ok(wait_passing_stops(&enclave, stops, args.stop_timeout)?);
     let status = launch_warnings::while_waiting(&enclave, args.timeout, wait)?;
     if enclave.was_cut_short()? {
@@ -186,8 +188,11 @@ fn launch(args: &Args, mounted: Option<DevMount>) -> Result<(LaunchHelpers, Sign
     let (proxy, lines) = mounted.as_ref().map(attach).transpose()?.unzip();
     let stdio = [stdin.as_fd(), lines.as_ref().map_or(stdout.as_fd(), AsFd::as_fd), stderr.as_fd()];
     let signed_paths = manifest.unverified().files().iter().map(|file| PathBuf::from(&file.name));
-    let Invocation { image, mut files, .. } =
+    let Invocation { mut image, mut files, .. } =
         Invocation::of(args.program.image(), &args.files, &[]);
+    if let Some(path) = args.manifest.as_ref().filter(|_| image != args.program.image()) {
+        image = kept_images::find(manifest.unverified().image, path)?.unwrap_or(image);
+    }
     if args.files.is_empty() {
         files.extend(signed_paths.skip(files.len()));
     }

@@ -61,10 +61,15 @@ impl OutputMode {
 
     /// Prints a server's `ready` line, and tells systemd if that started it.
     pub fn announce(self, value: &Value, text: impl Display) -> io::Result<()> {
+        Self::tell_systemd();
+        self.print_or_skip(value, text)
+    }
+
+    /// Ends the wait of `systemctl start`, if there is one.
+    pub fn tell_systemd() {
         if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
             tracing::warn!(%error, "cannot tell systemd that the service is ready");
         }
-        self.print_or_skip(value, text)
     }
 
     /// A server's output may have the log's reader, so it goes on without a line that cannot be

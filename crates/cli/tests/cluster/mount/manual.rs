@@ -1,16 +1,12 @@
 //! The page on unmodified programs, run as a reader would paste it.
 
 use super::can_mount_with;
-use crate::support::{BINARY, Mesh, Process, Signal, run, signal};
+use crate::support::{BINARY, Mesh, Process, Signal, eventually, run, signal};
 use std::fs;
 use std::path::Path;
 use std::process::Command;
 
 const PAGE: &str = include_str!("../../../../../docs/write/unmodified.md");
-const UNITS: [&str; 2] = [
-    include_str!("../../../../../deploy/systemd/tallyguard-program@.service"),
-    include_str!("../../../../../deploy/systemd/tallyguard-standby@.service"),
-];
 
 fn blocks(heading: &str, language: &str) -> String {
     let section = PAGE.split("\n## ").find(|it| it.lines().next() == Some(heading)).unwrap();
@@ -106,8 +102,7 @@ fn start_postgres(dir: &Path, server: &str) -> Command {
 
 /// PostgreSQL refuses to start beside an empty one.
 #[test]
-#[should_panic = "the empty lock file is still there"]
-fn known_issue_the_script_for_postgresql_removes_the_lock_file_of_a_crashed_launch() {
+fn the_script_for_postgresql_removes_the_lock_file_of_a_crashed_launch() {
     let dir = tempfile::tempdir().unwrap();
     let mut start = start_postgres(dir.path(), "ls pg");
     fs::write(dir.path().join("pg/postmaster.pid"), "").unwrap();
@@ -116,14 +111,22 @@ fn known_issue_the_script_for_postgresql_removes_the_lock_file_of_a_crashed_laun
 
 /// On SIGTERM it refuses new clients, and waits for the old ones to leave.
 #[test]
-#[should_panic = "PostgreSQL waits for its clients"]
-fn known_issue_the_units_stop_gives_postgresql_a_fast_shutdown() {
-    const SERVER: &str = "trap 'echo smart; exit' TERM; trap 'echo fast; exit' INT
-        echo up; while sleep 0.1; do :; done";
+fn the_units_stop_gives_postgresql_a_fast_shutdown() {
+    // Unlike PostgreSQL, a shell cannot catch a signal that was ignored at its start.
+    const SERVER: &str = r#"exec env --default-signal=INT sh -c "
+        trap 'echo smart; exit' TERM; trap 'sleep 0.2; echo fast; exit' INT
+        echo up; while sleep 0.1; do :; done""#;
     let dir = tempfile::tempdir().unwrap();
     let mut server = Process::spawn(&mut start_postgres(dir.path(), SERVER));
     assert_eq!(server.read_line().unwrap(), "up");
-    let sends_int = UNITS.iter().all(|unit| unit.contains("\nKillSignal=SIGINT\n"));
-    signal(server.pid(), if sends_int { Signal::INT } else { Signal::TERM });
+    // The script sets its trap just after it has started the server.
+    let status = format!("/proc/{}/status", server.pid());
+    eventually("the script catches SIGTERM", || {
+        let status = fs::read_to_string(&status).unwrap();
+        let caught = status.lines().find_map(|line| line.strip_prefix("SigCgt:\t")).unwrap();
+        (u64::from_str_radix(caught, 16).unwrap() >> (Signal::TERM.as_raw() - 1) & 1 == 1)
+            .then_some(())
+    });
+    signal(server.pid(), Signal::TERM);
     assert_eq!(server.read_line().unwrap(), "fast", "PostgreSQL waits for its clients");
 }

@@ -9,6 +9,7 @@ mod privacy;
 mod redis;
 mod refusals;
 mod torn_writes;
+mod upgraded_hosts;
 
 use crate::support::{Mesh, descendants, run};
 use std::io::Write;

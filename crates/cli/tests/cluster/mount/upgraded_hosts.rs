@@ -1,0 +1,37 @@
+//! A mounted program on a host whose `tallyguard` is not the one that signed it.
+
+use super::can_mount_with;
+use crate::support::{BINARY, Dev, Program, run};
+use std::fs;
+use std::process::Command;
+use tallyguard_channel::TlsIdentity;
+
+#[test]
+fn a_pack_is_served_by_the_binary_that_is_kept_beside_its_manifest() {
+    if !can_mount_with(&[]) {
+        return;
+    }
+    let mesh = Dev::start(&["--nodes=3"]);
+    let pin = TlsIdentity::generate(&[]).unwrap().pin();
+    let sign = format!(
+        r#"{{ cat "$0"; echo 1; }} > earlier; chmod +x earlier
+        ./earlier pack sleep --mount=/data --out=a.pack -- 1000
+        ./earlier manifest program --mesh "$1" --image=a.pack --name=a --security-version=1 \
+            --volume=v --out=manifests -- --caller {pin}"#
+    );
+    let mut shell = Command::new("sh");
+    run(shell.args(["-ec", &sign, BINARY]).arg(&mesh.dir).current_dir(mesh.scratch(""))).ok();
+    let launch = || {
+        let mut launch = mesh.command(&["run", "./a.pack", "--disk=disk", "--timeout=120"]);
+        Program::start(launch.args(["--set=listen=127.0.0.1:0", "--manifest=manifests/v.manifest"]))
+    };
+    drop(launch().booted());
+
+    let images = mesh.scratch("manifests/images");
+    let kept = fs::read_dir(&images).unwrap().next().unwrap().unwrap().path();
+    fs::write(kept, "cut short").unwrap();
+    launch().refused("not_attested", 5);
+    // As for a manifest of release 0.7, whose binary the operator keeps by hand.
+    fs::rename(mesh.scratch("earlier"), images.join("tallyguard-0.7")).unwrap();
+    launch().booted();
+}
