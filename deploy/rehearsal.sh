@@ -13,7 +13,7 @@ rehearsed_path() { # MACHINE PATH
         /usr/local/lib/tallyguard*) echo "$1${2#/usr/local/lib/tallyguard}" ;;
         /var/lib/tallyguard/store*) echo "$1${2#/var/lib/tallyguard}" ;;
         /var/lib/tallyguard/volumes*) echo "$1${2#/var/lib/tallyguard/volumes}" ;;
-        *) echo "$2" ;;
+        *) printf '%s\n' "$2" ;;
     esac
 }
 
@@ -26,6 +26,7 @@ rsync() { # [FLAGS] [MACHINE:]SOURCE... [MACHINE:]TARGET
         esac
         paths+=("${word/%\//\/.}")
     done
+    if [[ " $* " == *" --mkpath "* ]]; then mkdir -p "$(dirname "${paths[-1]}")"; fi
     cp -rp --remove-destination "${paths[@]}"
 }
 
@@ -59,6 +60,7 @@ rehearsed_systemctl() { # MACHINE VERB (UNIT... | VARIABLE)
     for unit in "${@:3}"; do
         unit=${unit#tallyguard-}
         local service=${unit/#gateway@*/gateway}
+        if [[ $verb == try-restart && ! -e $machine/$service.pid ]]; then continue; fi
         if [[ $verb != start && -e $machine/$service.pid ]]; then stop "$machine" "$service"; fi
         if [[ $verb != stop ]]; then rehearsed_start "$machine" "$unit" || return; fi
     done
@@ -88,20 +90,25 @@ rehearsed_reboot() { # MACHINE
     rehearsed_systemctl "$1" stop "${backwards[@]}" && rehearsed_systemctl "$1" start "${units[@]}"
 }
 
-# As its unit does, it starts the program again unless that has ended well or been refused.
-# The sample reads requests from the pipe MACHINE/VOLUME.in, and answers in MACHINE/VOLUME.out.
+# Becomes the `run` of a program's unit, which has no input.
+rehearsed_run() { # MACHINE VOLUME FLAGS...
+    local flags=()
+    read -ra flags < <(sed -n 's/^TALLYGUARD_RUN_FLAGS=//p' "$1/programs/$2/settings" 2> /dev/null) || true
+    exec tallyguard run "$1/programs/$2/image" --machine "$1" --mesh "$1/mesh" \
+        --manifest "$1/mesh/manifests/$2.manifest" "${@:3}" "${flags[@]}" < /dev/null
+}
+
+# As its unit does, it starts the program again unless that has been refused.
 rehearsed_standby() { # MACHINE VOLUME
     local run='' code
     trap 'kill $run 2> /dev/null; wait; exit' TERM
     set +e
-    [[ -p $1/$2.in ]] || mkfifo "$1/$2.in"
     while true; do
-        tallyguard run "$1/program" --machine "$1" --mesh "$1/mesh" --standby \
-            --manifest "$1/mesh/manifests/$2.manifest" <> "$1/$2.in" >> "$1/$2.out" &
+        rehearsed_run "$1" "$2" --standby &
         run=$!
         wait $run
         code=$?
-        if [[ $code == [025] ]]; then return; fi
+        if [[ $code == [25] ]]; then return; fi
         sleep 1
     done
 }
@@ -116,10 +123,7 @@ rehearsed_start() { # MACHINE UNIT
             start "$1" platform --signer-floor "${floor:-0}"
             ;;
         # The sample has no input here, so it boots and exits.
-        program@*)
-            tallyguard run "$1/program" --machine "$1" --mesh "$1/mesh" --disk "$1/${2#*@}" \
-                --manifest "$1/mesh/manifests/${2#*@}.manifest" < /dev/null
-            ;;
+        program@*) (rehearsed_run "$1" "${2#*@}" --disk "$1/${2#*@}") ;;
         standby@*)
             rehearsed_standby "$1" "${2#*@}" >> "$1/$2.log" 2>&1 &
             echo $! > "$1/$2.pid"

@@ -173,7 +173,7 @@ fn a_program_is_upgraded_rolled_back_and_floored() {
     operator.fetch_new_release().turn_to(RUNBOOKS, "Upgrade a program, and roll it back");
     assert_says(&operator.next_block(), &[r#""ok":true"#]);
     let printed = operator.shell(
-        r#"echo '{"op": "put", "key": "release", "value": "2"}' | tallyguard run host-1/program \
+        r#"echo '{"op": "put", "key": "release", "value": "2"}' | tallyguard run host-1/programs/account-1/image \
           --machine host-1 --mesh host-1/mesh --manifest manifests-2/account-1.manifest \
           --disk host-1/account-1
         echo '{"op": "get", "key": "release"}' | kv host-1 account-1
@@ -382,7 +382,7 @@ fn cells_are_rebalanced_drained_and_retired_and_an_idle_program_is_not_stranded(
         operator.shell(
             r#"mkfifo requests answers; kv host-1 account-1 < requests > answers &
             idle=$!; exec 7> requests 8< answers; read -r <&8; grep -q '"ok":true' <<< "$REPLY"
-            cp "$(command -v tallyguard)" host-1/program"#,
+            install -D "$(command -v tallyguard)" host-1/programs/account-1/image"#,
         );
         assert_says(&operator.turn_to(CELLS, "Retire a cell").next_block(), &["1000 volumes have"]);
         let named = |cell: &str| format!("tallyguard volume name late {cell}");

@@ -1,6 +1,5 @@
 //! What must hold of the repository itself.
 
-mod deployment;
 mod imports;
 mod known_issues;
 mod layers;

@@ -34,15 +34,26 @@ fn the_trial_reads_on_one_host_what_another_wrote() {
     assert_says(&printed, &[r#""value":"1""#, "copies in"]);
 }
 
-/// Six hosts, with the ledger's standbys on its homes. The volume `busy` is left for a load.
+/// For volumes of `kv`, which has no unit. A launch by hand takes the place of `deploy` for them.
+const BY_HAND: &str = r#"
+    sign_copied() {
+      tallyguard manifest program --name kv --image "$(command -v tallyguard)" --security-version 1 \
+        --out manifests "$@" -- enclave kv
+    }
+    on() { tallyguard run kv --machine "$1" --mesh "$1/mesh" --manifest "manifests/$2.manifest"; }
+    eval "guides_$(declare -f deploy)"
+    deploy() { if [ $1 = pins ]; then guides_deploy "$@"; else on host-23 $1; fi; }"#;
+
+/// Six hosts, with the limiter's standbys on its homes. The volume `busy` is left for a load.
 fn set_up_with_stores() -> Rehearsal {
     let (mut operator, _) = Rehearsal::set_up();
     operator.shell("export TALLYGUARD_TIMEOUT=60");
     let printed = operator.turn_to("operations.md", "Set up the stores").rest();
     assert_says(&printed, &["host-23 host-26", "6 of 6 stores are up"]);
     let printed = operator.turn_to("operations.md", "Give a volume three copies").rest();
-    assert_says(&printed, &[r#""value":"250""#, "its program runs here"]);
-    operator.shell("sign_ledger --volume busy --copies 3 --space 1GiB");
+    assert_says(&printed, &["its program runs here"]);
+    operator.shell(BY_HAND);
+    operator.shell("sign_copied --volume busy --copies 3 --space 1GiB");
     operator
 }
 
@@ -53,16 +64,12 @@ fn busy_on(operator: &Rehearsal, host: &str) -> Command {
     kv
 }
 
-/// Asks whichever of the ledger's units serves.
-fn assert_a_unit_serves_the_ledger(operator: &mut Rehearsal) {
-    operator.shell("for host in $(homes ledger); do : > $host/ledger.out; done");
+/// Asks whichever of the limiter's units serves.
+fn assert_a_unit_serves_the_pins(operator: &mut Rehearsal) {
     eventually("a unit has answered", || {
-        let answers = operator.shell(
-            r#"for host in $(homes ledger); do
-              echo '{"op": "get", "key": "balance"}' 1<> $host/ledger.in; cat $host/ledger.out
-            done"#,
-        );
-        answers.contains(r#""value":"250""#).then_some(())
+        let answer =
+            operator.shell(r#"call '{"op": "guess", "account": "ann", "pin": "1234"}' || echo"#);
+        answer.contains(r#""secret":"s3cret""#).then_some(())
     });
 }
 
@@ -79,7 +86,7 @@ fn assert_an_empty_spare_makes_no_stop_safe(operator: &mut Rehearsal) {
         let volume = names.next().unwrap();
         operator.shell(&format!(
             r#"for host in host-2{{2,5}}; do ssh $host systemctl restart tallyguard-store; done
-            sign_ledger --volume {volume} --copies 3 --space 100MiB
+            sign_copied --volume {volume} --copies 3 --space 100MiB
             echo '{{"op": "put", "key": "a", "value": "1"}}' | on host-23 {volume}
             until tallyguard volume copies --fewer-than 3 | grep '^0 of'; do sleep 0.1; done
             for host in host-2{{2,5}}; do ssh $host systemctl stop tallyguard-store; done"#
@@ -122,7 +129,7 @@ fn no_write_fails_while_every_host_is_rebooted_and_a_disk_is_replaced() {
             let lose = blocks(PAGE, "Replace a disk").remove(1).unwrap();
             operator.shell(&lose[..lose.find("for volume").unwrap()]);
             operator.shell(
-                "for volume in ledger busy; do
+                "for volume in pins busy; do
                   until tallyguard volume copies $volume --json | grep -q '\"zones\": *3'; do sleep 0.1; done
                 done",
             );
@@ -131,7 +138,7 @@ fn no_write_fails_while_every_host_is_rebooted_and_a_disk_is_replaced() {
         load.stop_unharmed()[0].survives_in(Program::start(&mut busy_on(&operator, "host-23")));
     }
     assert_says(&operator.rest(), &["0 of 2 volumes"]);
-    assert_a_unit_serves_the_ledger(&mut operator);
+    assert_a_unit_serves_the_pins(&mut operator);
 
     assert_an_empty_spare_makes_no_stop_safe(&mut operator);
     // A zone is down, and host-21 has no spare that could have stood in for it meanwhile.
@@ -148,12 +155,12 @@ fn no_write_fails_while_every_host_is_rebooted_and_a_disk_is_replaced() {
 fn the_units_serve_again_after_a_recovery_while_one_zone_is_down() {
     let mut operator = set_up_with_stores();
     // After a recovery, a standby leaves the volume to its last owner for one timeout.
-    operator.shell("TALLYGUARD_TIMEOUT=3 deploy ledger");
-    operator.shell("for host in host-2{1,4}; do ssh $host systemctl stop tallyguard-standby@ledger tallyguard-store; done");
+    operator.shell("TALLYGUARD_TIMEOUT=3 deploy pins");
+    operator.shell("for host in host-2{1,4}; do ssh $host systemctl stop tallyguard-standby@pins tallyguard-store; done");
     for heading in ["Halt a cell that still serves", "Read the logs", "Sign and apply the plan"] {
         operator.turn_to("recovery.md", heading).rest();
     }
-    assert_a_unit_serves_the_ledger(&mut operator);
+    assert_a_unit_serves_the_pins(&mut operator);
 }
 
 #[test]
@@ -162,7 +169,7 @@ fn a_spare_stands_in_for_a_busy_volume_and_carries_its_writes() {
     let load = Load::start([busy_on(&operator, "host-23")]);
     load.progress(10);
     let outage = blocks(PAGE, "If a host stays down");
-    let printed = operator.shell(&outage[0].replace("ledger", "busy"));
+    let printed = operator.shell(&outage[0].replace("pins", "busy"));
     // On a crowded machine the other spares may stand in too.
     assert_says(&printed, &["copies in 3 zones", "it is down"]);
     let places = json_from(&mut operator, "volume homes busy");
@@ -189,13 +196,13 @@ fn a_host_is_drained_and_a_volume_is_given_copies() {
     assert_says(&printed, &["group 2 replaces group 1"]);
     load.progress(10);
     let acked = load.stop_unharmed()[0].acked;
-    assert_says(&operator.rest(), &["signed 2 manifests"]);
-    assert_a_unit_serves_the_ledger(&mut operator);
+    operator.shell("sign_copied --volume busy; deploy busy");
+    assert_says(&operator.rest(), &["pins", "signed 1 manifest"]);
+    assert_a_unit_serves_the_pins(&mut operator);
     assert_says(&operator.shell("on host-22 old || true"), &["version_too_low"]);
     // One of the two zones that are left is that of the new host.
     let printed = operator.shell(
-        r#"for host in $(homes busy); do ssh $host systemctl stop tallyguard-standby@busy; done
-        for host in host-2{2,5}; do ssh $host systemctl stop tallyguard-store; done
+        r#"for host in host-2{2,5}; do ssh $host systemctl stop tallyguard-store; done
         echo '{"op": "get", "key": "writes"}' | on host-27 busy
         for host in host-2{2,5}; do ssh $host systemctl start tallyguard-store; done"#,
     );
@@ -209,4 +216,25 @@ fn a_host_is_drained_and_a_volume_is_given_copies() {
         mv host-1/{account-1,old}; kv host-1 old || true"#,
     );
     assert_says(&printed, &[r#""value":"100""#, r#""error":"stale""#]);
+}
+
+#[test]
+fn the_stores_are_upgraded_under_load_and_a_backup_outlasts_all_of_them() {
+    let mut operator = set_up_with_stores();
+    let load = Load::start([busy_on(&operator, "host-22")]);
+    load.progress(10);
+    let printed = operator.fetch_new_release().turn_to(PAGE, "Upgrade the stores").rest();
+    assert_eq!(printed.matches("it is safe").count(), 6, "{printed}");
+    operator.shell("cmp new/tallyguard host-26/tallyguard");
+    load.progress(10);
+    load.stop_unharmed()[0].survives_in(Program::start(&mut busy_on(&operator, "host-23")));
+    assert_a_unit_serves_the_pins(&mut operator);
+
+    operator.turn_to(PAGE, "Back up and restore").next_block();
+    operator.shell(
+        "for host in host-{21..26}; do ssh $host systemctl stop tallyguard-store; rm -r $host/store; done
+        for host in host-{21..26}; do ssh $host systemctl start tallyguard-store; done",
+    );
+    operator.rest();
+    assert_a_unit_serves_the_pins(&mut operator);
 }

@@ -18,7 +18,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 /// Says aloud if this machine cannot mount, or lacks one of these programs.
-fn can_mount_with(programs: &[&str]) -> bool {
+pub fn can_mount_with(programs: &[&str]) -> bool {
     let succeeds = |script: &str| {
         Command::new("sh").args(["-c", script]).output().is_ok_and(|it| it.status.success())
     };

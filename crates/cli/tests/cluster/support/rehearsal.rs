@@ -172,7 +172,8 @@ impl Rehearsal {
     /// Every command must succeed.
     #[track_caller]
     pub fn shell(&mut self, commands: &str) -> String {
-        let commands = commands.replace("127.0.0.", &self.network);
+        let commands =
+            commands.replace("0.0.0.0:", "127.0.0.1:").replace("127.0.0.", &self.network);
         let commands = self.edits.iter().fold(commands, |it, (old, new)| it.replace(old, new));
         std::fs::write(self.path("block.sh"), &commands).unwrap();
         self.shell.write_line(&format!("source ./block.sh < /dev/null; echo '{DONE}'"));

@@ -4,6 +4,7 @@
 mod beside_keepers;
 mod copies;
 mod homes;
+mod hosts;
 mod left_disks;
 mod new_logs;
 mod new_names;

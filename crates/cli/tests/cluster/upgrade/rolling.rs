@@ -12,7 +12,10 @@ use tallyguard_node_core::LEVEL;
 
 #[test]
 fn every_heading_with_commands_is_rehearsed_here() {
-    assert_rehearsed(PAGE, concat!(include_str!("rolling.rs"), include_str!("two_cells.rs")));
+    assert_rehearsed(
+        PAGE,
+        concat!(include_str!("rolling.rs"), include_str!("two_cells.rs"), include_str!("hosts.rs")),
+    );
 }
 
 #[test]

@@ -23,7 +23,8 @@ impl Relay {
             upstream.is_hurried = true;
             out.send_up(link, Envelope::complaint(answer.upstream_tag));
         }
-        self.counts.complaints += 1;
+        // That is no forgery, but a liar could say it for ever, so the client still turns away.
+        self.counts.complaints += u64::from(!answer.shows_no_activation);
         let offence = if is_gateway { Offence::RelayedForgery } else { Offence::Forgery };
         self.distrust.of_mut(client).blame(link, offence, sent, now);
     }

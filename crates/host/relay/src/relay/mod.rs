@@ -51,6 +51,7 @@ use routes::{NO_CELL, Routes};
 use std::time::{Duration, Instant};
 use sweep::SWEEP_EVERY;
 use table::{Attempt, InsertError, PendingRequest, RequestTable, SentRequest};
+use tallyguard_protocol::activation;
 use tallyguard_protocol::envelope::{COMPLAINT, DISK_STALLS, Envelope, Kind, RoutingHint};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::timing::TIMINGS_WANTED;
@@ -494,6 +495,8 @@ impl Relay {
             client_tag: entry.client_tag,
             upstream_tag: envelope.tag,
             link: from,
+            shows_no_activation: envelope.kind == Kind::Welcome
+                && envelope.body == activation::encode_answer(None),
             sent: attempt.map_or(now, |attempt| attempt.sent),
             at: now,
         });

@@ -16,6 +16,8 @@ pub(super) struct GivenAnswer {
     pub client_tag: u64,
     pub upstream_tag: u64,
     pub link: LinkId,
+    /// Every honest node says so during a recovery, until the holders have confirmed it.
+    pub shows_no_activation: bool,
     /// When that link was asked, and when it answered.
     pub sent: Instant,
     pub at: Instant,

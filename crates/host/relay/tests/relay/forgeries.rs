@@ -3,6 +3,7 @@
 use crate::hedging::NODE;
 use crate::rig::Rig;
 use crate::{NORTH, SOUTH, leads};
+use tallyguard_protocol::activation;
 use tallyguard_protocol::envelope::Kind::{Busy, Hello, Probe, Redirect, Reply, Request, Welcome};
 use tallyguard_protocol::envelope::{COMPLAINT, Envelope, Kind};
 use tallyguard_protocol::ids::Route;
@@ -271,5 +272,20 @@ fn late_requests_are_not_copied_again_and_again_to_a_link_that_turns_them_away()
             rig.wait(10);
         }
         assert!((1..10).contains(&copies), "{copies} met with {refusal:?}");
+    }
+}
+
+#[test]
+fn a_cell_that_awaits_its_activation_is_counted_as_no_forger() {
+    for (body, counted) in [(activation::encode_answer(None), 0), (activation::QUERY.into(), 1)] {
+        let mut rig = relay(NODE, 3);
+        rig.send(0, Hello, NORTH, 1);
+        let link = holder(&rig);
+        let hello = rig.far(link).inbox.pop().unwrap();
+        rig.upstream_sends(link, Envelope { kind: Welcome, body: &body, ..hello.envelope() });
+        assert_eq!(rig.delivered(), [(0, Welcome, 1)]);
+        complain(&mut rig, 0, 1);
+        assert_eq!(rig.relay.counts().complaints, counted);
+        assert!(!links_used(&mut rig, 0).contains(&link));
     }
 }
