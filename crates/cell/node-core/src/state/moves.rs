@@ -144,7 +144,11 @@ impl StateMachine {
         let row = self.row(volume);
         match row.volume_state {
             VolumeState::Moved { to: went, .. } if went.route == to.lineage.route() => {
-                row.exported.as_deref().map(|&record| Export::Live(record, row.binding))
+                // Its owner may have been fenced in what the destination's recovery has lost.
+                let is_recovered = self.state.level >= 8 && went.id != to.reference().id;
+                let &record = row.exported.as_deref()?;
+                let owner = record.owner.filter(|_| !is_recovered);
+                Some(Export::Live(Record { owner, ..record }, row.binding))
             }
             VolumeState::Destroyed => Some(Export::Destroyed),
             _ => None,

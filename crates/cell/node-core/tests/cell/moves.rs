@@ -174,6 +174,20 @@ fn the_old_cell_keeps_the_last_head_and_sending_it_again_winds_nothing_back() {
 }
 
 #[test]
+fn a_record_that_is_sent_again_to_a_recovered_cell_has_no_owner() {
+    for delivered_too in [false, true] {
+        let (mut a, mut b) = two_cells();
+        let ((_, record), volumes) = (a.written_volume("v"), named(&a, &["v"]));
+        a.order(move_to(b.charter(), volumes.clone())).unwrap();
+        b.recover(&[0, 1, 2, 3]).unwrap();
+        a.order(Action::Resend { volumes, to: at(b.charter(), "right"), delivered_too }).unwrap();
+        deliver(&mut a, &mut b).unwrap();
+        let arrived = b.record(abroad(a.caller("v")), Command::Head);
+        assert_eq!(arrived, Record { moves: 1, owner: None, ..record });
+    }
+}
+
+#[test]
 fn a_tombstone_travels_with_a_move_and_stays_behind_too() {
     let (mut a, mut b) = two_cells();
     let (owner, _) = a.written_volume("v");
