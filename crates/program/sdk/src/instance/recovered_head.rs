@@ -6,22 +6,24 @@ use tallyguard_protocol::record::{Record, generation_of};
 pub(super) struct RecoveredHeads {
     /// Of the cell that answers.
     generation: u16,
-    /// The last epoch that this cell has shown with an owner.
-    owned_epoch: Option<u64>,
+    /// The epoch and the moves of the last head that this cell has shown with an owner. Any other cell that the
+    /// volume has been in since may have been recovered.
+    owned: Option<(u64, u32)>,
 }
 
 impl RecoveredHeads {
     pub fn note_generation(&mut self, generation: u16) {
         if generation != self.generation {
-            *self = Self { generation, owned_epoch: None };
+            *self = Self { generation, owned: None };
         }
     }
 
     /// Whether nobody may have claimed the volume since its last recovery.
     pub fn judge(&mut self, head: &Record) -> bool {
-        self.owned_epoch = head.owner.map(|_| head.epoch).or(self.owned_epoch);
+        let stay = Some((head.epoch, head.moves));
+        self.owned = head.owner.and(stay).or(self.owned);
         // A recovery clears the owner, which shows even after a move. So does a fence, but only of an owner.
-        let has_lost_its_owner = head.epoch > 0 && self.owned_epoch != Some(head.epoch);
+        let has_lost_its_owner = head.epoch > 0 && self.owned != stay;
         // A record that was never claimed has no owner to lose, and a move hides its cell's generation.
         let may_have_left_a_successor = head.epoch == 0 && head.moves > 0;
         has_lost_its_owner
@@ -51,6 +53,14 @@ mod tests {
         heads.note_generation(1);
         let judged = [Record::UNBORN, owned(5), ownerless(5), owned(later), ownerless(later)];
         assert_eq!(judged.map(|it| heads.judge(&it)), [true, true, true, false, false]);
+    }
+
+    #[test]
+    fn an_owner_that_went_while_the_volume_was_in_another_cell_may_have_gone_in_a_recovery() {
+        let (mut heads, owner) = (RecoveredHeads::default(), Some(OwnerId([1; 16])));
+        let head = |moves, owner| Record { epoch: 5, counter: 5, moves, owner, ..Record::UNBORN };
+        let judged = [head(0, owner), head(2, None), head(2, owner), head(2, None)];
+        assert_eq!(judged.map(|it| heads.judge(&it)), [false, true, false, false]);
     }
 
     #[test]
