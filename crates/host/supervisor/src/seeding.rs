@@ -49,13 +49,16 @@ pub fn seed(
     let names = Vec::from_iter(files.iter().map(FileName::to_string));
     let lengths = names.iter().map(|name| Ok(disk.join(name).metadata()?.len()));
     let bytes = lengths.sum::<Result<u64>>()?;
-    // A launch must write before it can serve, and a deletion needs room too.
-    if bytes + bytes / 8 > space {
+    // A launch must write before it can serve, and a deletion needs room too. With no segments, all is rewritten at once.
+    let rewritten =
+        if files.iter().any(|file| file.is_segment()) { bytes / 8 } else { bytes + bytes / 4 };
+    if bytes + rewritten > space {
         return Err(invalid!(
             "the volume's files take {}, which leaves too little of its space of {}; sign it with a \
-             larger --space",
+             larger --space, of over {}",
             ByteSize(bytes),
-            ByteSize(space)
+            ByteSize(space),
+            ByteSize(bytes + rewritten)
         ));
     }
     // The store would remove drafts from the volume's own folder.

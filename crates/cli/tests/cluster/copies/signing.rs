@@ -132,7 +132,7 @@ fn a_seed_must_fit_its_space_and_can_be_repeated_after_the_old_program_has_writt
     sign(&mesh, "--volume ledger --copies 3 --space 100MiB").ok();
     let flags = ["volume", "seed", "--machine", "host-1", "--manifest", manifest, "--disk", "disk"];
     let large = disk.join("0000000000000001.log");
-    std::fs::File::create(&large).unwrap().set_len(100 << 20).unwrap();
+    std::fs::File::create(&large).unwrap().set_len(50 << 20).unwrap();
     run(&mut mesh.command(&flags)).fails(2, "larger --space");
     std::fs::remove_file(large).unwrap();
     run(&mut mesh.command(&flags)).ok();
