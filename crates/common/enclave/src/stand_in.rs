@@ -13,7 +13,7 @@ use rustix::process::{
 };
 use serde::{Deserialize, Serialize};
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::{Mutex, PoisonError};
 use tallyguard_protocol::token::Credentials;
 
@@ -41,6 +41,8 @@ pub struct HostsMounts;
 pub enum LaunchStage {
     Entered = 1,
     OpensVolume = 2,
+    /// It sends all these bytes at once, in place of the others, if the platform went before the handover.
+    Abandoned = 3,
 }
 
 /// Kept between the two stages.
@@ -60,6 +62,7 @@ impl Platform for StandIn {
         let entered = receive_handover();
         *has_entered = entered.is_ok();
         if entered.as_ref().is_err_and(channel::is_hang_up) {
+            report_stages(rustix::stdio::stdin(), LaunchStage::Abandoned as usize);
             // The platform or the host has died, which would have killed this process a moment
             // later. An error here would raise an alarm over an honest crash.
             kill_process(getpid(), Signal::KILL).map_err(io::Error::from)?;
@@ -72,9 +75,13 @@ impl Platform for StandIn {
     }
 }
 
-/// The report is only advice, so a platform that has hung up is no error.
 fn report_stage(socket: &OwnedFd) {
-    rustix::net::send(socket, &[0], SendFlags::NOSIGNAL | SendFlags::DONTWAIT).ok();
+    report_stages(socket.as_fd(), 1);
+}
+
+/// The report is only advice, so a platform that has hung up is no error.
+fn report_stages(socket: BorrowedFd, count: usize) {
+    rustix::net::send(socket, &vec![0; count], SendFlags::NOSIGNAL | SendFlags::DONTWAIT).ok();
 }
 
 fn receive_handover() -> io::Result<Enclave> {

@@ -144,7 +144,9 @@ fn run() -> io::Result<()> {
     drop(enclosure);
     watched?;
     channel::send(&host, &Exited(status.into_raw()), &[])?;
-    let report = has_handed_over()?.then_some(enclave.report(&stages)?);
+    // The platform can go between its word to this process and the handover, which only the enclave then knows.
+    let is_abandoned = rustix::io::ioctl_fionread(&*stages)? == LaunchStage::Abandoned as u64;
+    let report = (has_handed_over()? && !is_abandoned).then_some(enclave.report(&stages)?);
     channel::send(&host, &report.map_or(LastReport::NoHandover, LastReport::HandedOver), &[])
 }
 

@@ -106,13 +106,14 @@ pub fn a_launch_that_its_platform_left_says_so() {
     assert_eq!(entered.running.wait().unwrap(), late.running.wait().unwrap());
 }
 
-/// This harness has no `should_panic`, so it asserts the fault.
-pub fn known_issue_so_does_one_that_is_killed_at_its_handover() {
+/// The platform's word to the shim races with the enclave's end, so it tries many times.
+pub fn so_does_one_that_it_left_at_the_handover() {
     let mut rig = Rig::new();
     rig.manifest.args = vec!["play".into(), "unlucky".into()];
-    let killed = rig.launch(&rig.signed(), &rig.path("host"));
-    assert_eq!(killed.running.wait().unwrap().code(), None);
-    assert!(!killed.running.was_cut_short().unwrap(), "the known issue has gone");
+    for _ in 0..20 {
+        let left = rig.launch(&rig.signed(), &rig.path("host"));
+        assert!(left.running.was_cut_short().unwrap(), "{:?}", left.running.wait());
+    }
 }
 
 pub fn nothing_of_an_enclave_outlives_its_shim() {

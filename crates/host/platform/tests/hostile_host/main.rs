@@ -50,8 +50,8 @@ const SCENARIOS: &[(&str, fn())] = &[
         crowding::known_issue_a_user_shuts_out_none_of_its_own_launches,
     ),
     (
-        "known_issue_so_does_one_that_is_killed_at_its_handover",
-        lifecycle::known_issue_so_does_one_that_is_killed_at_its_handover,
+        "so_does_one_that_it_left_at_the_handover",
+        lifecycle::so_does_one_that_it_left_at_the_handover,
     ),
     ("no_library_is_preloaded", trickery::no_library_is_preloaded),
     ("nothing_starts_unprotected", lifecycle::nothing_starts_unprotected),

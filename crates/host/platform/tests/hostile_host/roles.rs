@@ -7,7 +7,7 @@ use rustix::process::{Signal, getpid};
 use std::io::{self, Write};
 use std::path::Path;
 use std::process::Command;
-use tallyguard_enclave::{Enclave, Platform, StandIn, channel, stand_in};
+use tallyguard_enclave::{Enclave, Platform, StandIn};
 use tallyguard_platform::{LaunchError, Server};
 use tallyguard_protocol::ids::PublicKey;
 use tallyguard_protocol::manifest::SignedManifest;
@@ -31,12 +31,10 @@ pub fn play(role: &[&str]) {
             poll(&mut [PollFd::new(&stdin, PollFlags::IN)], None).unwrap();
             enclave(StandIn.enter().unwrap())
         }
-        // An enclave that is killed before it has read its credentials.
+        // An enclave that no handover reaches, though its platform has told the shim of one.
         ["unlucky"] => {
-            let stdin = io::stdin();
-            channel::send(&stdin, &stand_in::Shielded, &[]).unwrap();
-            poll(&mut [PollFd::new(&stdin, PollFlags::IN)], None).unwrap();
-            rustix::process::kill_process(getpid(), Signal::KILL).unwrap();
+            rustix::net::shutdown(io::stdin(), rustix::net::Shutdown::Read).unwrap();
+            enclave(StandIn.enter().unwrap())
         }
         // An enclave in the moment after exec, before it has shielded itself.
         ["newborn"] => loop {
