@@ -1,7 +1,7 @@
 //! Direct writes through a real mount.
 
 use crate::test_mount::with_a_mount;
-use rustix::fs::OFlags;
+use rustix::fs::{AtFlags, CWD, OFlags, StatxFlags, statx};
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
@@ -74,4 +74,24 @@ fn readers_that_follow_a_file_see_each_append_and_no_cached_zeros() {
             (0..LENGTH / 70).for_each(|_| log.write_all(&[1; 70]).unwrap());
         });
     });
+}
+
+/// Makes `count` appends through the cache, and counts the sizes that `stat` shows before a page fault would know them.
+fn early_sizes(path: &Path, length: usize, count: usize) -> usize {
+    let mut log = File::options().read(true).append(true).open(path).unwrap();
+    let kernels_size = || statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE).unwrap();
+    std::thread::scope(|scope| {
+        let bytes = vec![1; length];
+        let writer = scope.spawn(move || (0..count).for_each(|_| log.write_all(&bytes).unwrap()));
+        let looks = std::iter::repeat(()).take_while(|()| !writer.is_finished());
+        looks.filter(|()| path.metadata().unwrap().len() > kernels_size().stx_size).count()
+    })
+}
+
+#[test]
+#[should_panic = "no size was seen to be safe to map"]
+fn known_issue_stat_shows_no_size_that_a_map_cannot_reach() {
+    let mut is_safe = false;
+    with_a_mount(|path, _, _| is_safe = (0..20).all(|_| early_sizes(path, 4 << 20, 4) == 0));
+    assert!(is_safe, "no size was seen to be safe to map");
 }
