@@ -6,7 +6,7 @@
 use super::in_use::{InUse, VolumeDir, overwritten};
 use super::{FileKey, lock};
 use crate::fingerprint::Fingerprinter;
-use crate::os::{hold_as_maker, post_fixed_length};
+use crate::os::{hold_as_maker, post_fixed_length, write_blocks_in_place};
 use crate::{Error, check_process};
 use rustix::fs::{FallocateFlags, fallocate};
 use std::fs::File;
@@ -87,7 +87,7 @@ impl FileWriter {
     }
 
     /// Sets room aside on the disk for so many more bytes. The file's length does not change.
-    /// Room that is never used stays with the file.
+    /// Room that is never used stays with the file. On Btrfs, call it before the first write.
     ///
     /// # Errors
     /// The operating system's, such as `StorageFull`, or `Unsupported` if the file system cannot do that.
@@ -95,6 +95,9 @@ impl FileWriter {
         self.change(|file, appends| {
             let start = appends.written.length();
             let end = start.saturating_add(bytes);
+            if start == 0 {
+                write_blocks_in_place(file);
+            }
             // A call that fails may have taken all the room that there was.
             allocate(file, start, end).inspect_err(|_| drop(appends.cut(file, start)))?;
             appends.reserved = appends.reserved.max(end);

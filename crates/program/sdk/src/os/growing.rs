@@ -32,14 +32,19 @@ pub(super) struct Growing {
     _presence: Option<LockNotice>,
 }
 
+/// Btrfs otherwise finds new room for each block that an append writes again. It heeds this only for an empty file,
+/// and other file systems refuse it.
+pub(crate) fn write_blocks_in_place(file: &File) {
+    _ = ioctl_getflags(file).and_then(|it| ioctl_setflags(file, it | IFlags::NOCOW));
+}
+
 impl Growing {
     /// `file` must be empty.
     pub fn new(dir: &Dir, name: FileName, file: File) -> Self {
         let is_log = name.kind == FileKind::Log;
         if is_log {
-            // Btrfs would keep each block that an append writes again, and a log would take twice its
-            // length. Other file systems refuse the flag.
-            _ = ioctl_getflags(&file).and_then(|it| ioctl_setflags(&file, it | IFlags::NOCOW));
+            // Else it would take twice its length.
+            write_blocks_in_place(&file);
         }
         let _presence = is_log.then(|| LockNotice::post(dir, &name.to_string(), 0));
         Self { name, file: file.into(), length: 0, held: 0, content: Box::default(), _presence }

@@ -35,6 +35,7 @@ mod tcp_stores;
 pub use crate::signals::with_signals_blocked;
 pub use dir_disk::{DirDisk, DiskThreads};
 pub use directory::Directory;
+pub(crate) use growing::write_blocks_in_place;
 pub(crate) use held::HeldFiles;
 pub use host_log::tell_host;
 pub(crate) use inherited::InheritedFiles;

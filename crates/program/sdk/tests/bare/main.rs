@@ -3,6 +3,7 @@
 mod appends;
 mod boots;
 mod bounds;
+mod btrfs;
 mod damage;
 mod repairs;
 mod site;
