@@ -3,6 +3,7 @@
 use super::Owner;
 use super::files::{StateFiles, is_through};
 use super::key::{self, GapMark, Key};
+use super::look::LoadVerdict;
 use super::neighbours::{NoticeTopic, RangeNotice};
 use crate::driver::Driver;
 use crate::format::chain::counter_of;
@@ -39,6 +40,8 @@ pub struct Boot {
     is_beside_the_owner: bool,
     /// From the first miss on, it asks that owner to keep the next head's files.
     loading: Option<RangeNotice>,
+    /// A load was in vain only because something had moved a change time.
+    was_touched: bool,
 }
 
 /// The mesh's latest state, and the volume's files as they were listed after it was read.
@@ -113,6 +116,7 @@ impl Boot {
             misses: 0,
             is_beside_the_owner: false,
             loading: None,
+            was_touched: false,
         })
     }
 
@@ -187,7 +191,7 @@ impl Boot {
             let (digest, has_predecessor) = (record.digest, record.epoch > 0);
             Ok((Head { digest, has_predecessor, files: Arc::new(files) }, is_trial))
         })?;
-        let synced = head.files.sync_through_head(held, is_trial);
+        let synced = head.files.sync_through_head(held, is_trial, self.was_touched);
         self.with_claimant(|_| synced)?;
         Ok(self.head.insert(head).clone())
     }
@@ -251,8 +255,9 @@ impl Boot {
             return Ok(None);
         }
         let synced = head.files.sync_verified();
+        self.was_touched |= synced == Ok(LoadVerdict::Touched);
         self.with_claimant(|claimant| {
-            if !synced? {
+            if synced? != LoadVerdict::Durable {
                 return claimant.check_again();
             }
             claimant.claim();

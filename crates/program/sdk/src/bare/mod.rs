@@ -51,6 +51,7 @@ mod files;
 mod gaps;
 mod in_use;
 mod key;
+mod loaded_copies;
 mod look;
 mod neighbours;
 mod owner;

@@ -97,6 +97,15 @@ impl InheritedFiles {
         Self { files: self.files, ..again }.fingerprinted()
     }
 
+    /// Whether the disk holds each of these files with that content.
+    pub fn are_on_disk(&self, files: Vec<(String, Fingerprint)>) -> io::Result<bool> {
+        let files = files.into_iter().map(|(name, content)| (name, Some(content)));
+        match Self::find(&self.dir, &self.tag, files)?.sync(&|| ()) {
+            Err(error) if error.kind() == CHANGED => Ok(false),
+            synced => synced.map(|it| it.is_settled()),
+        }
+    }
+
     /// Gives each file that lacks one its fingerprint, if they may have to be read again.
     fn fingerprinted(mut self) -> io::Result<Self> {
         if !self.is_settled() {

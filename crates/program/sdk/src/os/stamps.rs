@@ -71,14 +71,25 @@ impl BootStamps {
         Ok(Self(taken))
     }
 
+    pub fn names(&self) -> impl Iterator<Item = &String> {
+        self.0.iter().map(|it| &it.0)
+    }
+
+    /// The files whose change time alone has moved. None if any has changed in another way.
+    ///
     /// A file that has gone does not count, since an older instance may remove what it has retired.
-    pub fn have_changed(self, dir: &Dir) -> io::Result<bool> {
+    pub fn touched(self, dir: &Dir) -> io::Result<Option<Vec<String>>> {
+        let mut touched = Vec::new();
         for (name, before) in self.0 {
-            if FileStamp::at(dir, &name)?.is_some_and(|now| Some(now) != before) {
-                return Ok(true);
+            let Some(now) = FileStamp::at(dir, &name)?.filter(|&now| Some(now) != before) else {
+                continue;
+            };
+            if before.is_none_or(|it| (it.inode, it.length) != (now.inode, now.length)) {
+                return Ok(None);
             }
+            touched.push(name);
         }
-        Ok(false)
+        Ok(Some(touched))
     }
 }
 

@@ -84,8 +84,7 @@ fn a_takeover_ends_though_the_owner_writes_before_every_claim() {
 
 /// A link moves a file's change time, just as a copy over it does.
 #[test]
-#[should_panic = "Unavailable(Contested)"]
-fn known_issue_a_takeover_ends_though_a_file_is_linked_during_every_load() {
+fn a_takeover_ends_though_a_file_is_linked_during_every_load() {
     let site = Site::new();
     let (owner, _) = site.open("disk").unwrap();
     save(&owner, "note").unwrap();
@@ -100,8 +99,7 @@ fn known_issue_a_takeover_ends_though_a_file_is_linked_during_every_load() {
 }
 
 #[test]
-#[should_panic = "no instance is left"]
-fn known_issue_a_boot_whose_file_is_linked_during_every_load_fences_nobody_in_vain() {
+fn a_boot_whose_file_is_linked_during_every_load_fences_nobody_in_vain() {
     let site = Site::new();
     let (owner, _) = site.open("disk").unwrap();
     save(&owner, "note").unwrap();
@@ -115,6 +113,27 @@ fn known_issue_a_boot_whose_file_is_linked_during_every_load_fences_nobody_in_va
         loaded
     });
     assert!(opened.is_ok() || owner.confirm().is_ok(), "no instance is left");
+}
+
+/// The file has its length and its bytes of before the load again, as when the cache has lost a copy over it.
+#[test]
+fn no_claim_rests_on_bytes_that_a_file_had_only_during_the_load() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    save(&owner, "note").unwrap();
+    site.copy("disk", "copy");
+    let note = files(&site.dir("copy")).remove(0);
+    let sound = fs::read(&note).unwrap();
+    let damaged = Vec::from_iter(sound.iter().map(|byte| !byte));
+    fs::write(&note, &damaged).unwrap();
+    let opened = site.mesh.boot_bare("notes", &site.dir("copy")).unwrap().open(|head| {
+        fs::write(&note, &sound)?;
+        let loaded = load(head);
+        fs::write(&note, &damaged)?;
+        loaded
+    });
+    assert_eq!(opened.unwrap_err().code(), Code::Unavailable);
+    owner.confirm().unwrap();
 }
 
 #[test]

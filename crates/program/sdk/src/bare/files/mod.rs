@@ -252,7 +252,7 @@ impl StateFiles {
             self.note_in_use(key, &name, file).map_err(Error::disk)?;
         }
         match &mut *lock(&self.look) {
-            Some(look) => Ok(look.stand_in(&self.at.dir, &name, file)),
+            Some(look) => look.stand_in(&self.at.dir, &name, file).map_err(cannot_open),
             None => Ok(file),
         }
     }

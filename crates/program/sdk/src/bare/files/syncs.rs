@@ -2,7 +2,7 @@
 
 use super::{StateFile, StateFiles, parse};
 use crate::Error;
-use crate::bare::look::Look;
+use crate::bare::look::{LoadVerdict, Look};
 use crate::bare::writer::{OwnFile, SyncedFile};
 use crate::bare::{FileKey, Key, lock};
 use crate::os::{HeldFiles, InheritedFiles};
@@ -20,25 +20,29 @@ pub(super) struct SyncHistory {
 impl StateFiles {
     /// Syncs every file up to the head, before the program reads them. They may be a copy that
     /// was never synced.
-    pub fn sync_through_head(&self, held: HeldFiles, is_trial: bool) -> Result<(), Error> {
+    pub fn sync_through_head(
+        &self,
+        held: HeldFiles,
+        is_trial: bool,
+        was_touched: bool,
+    ) -> Result<(), Error> {
         let earlier =
             |(key, entry): (&FileKey, &StateFile)| (key.0 <= self.head).then(|| entry.name.clone());
         let mut names: Vec<_> = self.entries().iter().filter_map(earlier).collect();
         names.extend_from_slice(&lock(&self.record).names);
-        let look =
-            Look::begin(&self.at.dir, &self.at.tag, &names, held, is_trial).map_err(Error::disk)?;
+        let look = Look::begin(&self.at.dir, &self.at.tag, &names, held, is_trial, was_touched)
+            .map_err(Error::disk)?;
         *lock(&self.look) = Some(look);
         Ok(())
     }
 
-    /// Syncs them again, once the program has verified them. Returns false if it may have read bytes
-    /// that came after the first sync, on which nothing must rest.
-    pub fn sync_verified(&self) -> Result<bool, Error> {
-        let Some(look) = lock(&self.look).take() else { return Ok(false) };
-        let inherited = look.end(&self.at.dir).map_err(Error::disk)?;
-        let is_steady = inherited.is_some();
+    /// Syncs them again, once the program has verified them. It may have read bytes that came after the
+    /// first sync, on which nothing must rest.
+    pub fn sync_verified(&self) -> Result<LoadVerdict, Error> {
+        let Some(look) = lock(&self.look).take() else { return Ok(LoadVerdict::Unproven) };
+        let (verdict, inherited) = look.end(&self.at.dir).map_err(Error::disk)?;
         self.syncs().inherited = inherited;
-        Ok(is_steady)
+        Ok(verdict)
     }
 
     /// In place of [`Self::sync_verified`], if the program has refused them.
