@@ -13,8 +13,8 @@ not tell that from a kill at any later time.
 **Fix.** The platform tells the shim before it hands anything over. A shim that was never told says so to the host, after the exit status.
 `run` then exits 3 with that reason. The first case now ends with 0 or 3 in 100 runs of 100.
 
-A platform that dies between telling the shim and the handover, which are two sends in a row, still gives exit code 1. The other order could
-tell a host that an enclave had done nothing when it had.
+The platform can still die between telling the shim and the handover, which are two sends in a row. The enclave then finds its socket shut, and says so to the shim with the stage `Abandoned`
+before it ends. The other order of those sends could tell a host that an enclave had done nothing when it had.
 
 **Test.** `a_launch_that_its_platform_left_says_so`, in `crates/platform/tests/hostile_host`. It fails if the shim says nothing.
 
@@ -23,5 +23,7 @@ tell a host that an enclave had done nothing when it had.
 **Rejected.** Telling the host of its enclave only after the handover, so that it could try again unseen. An enclave whose host had given up
 would get credentials, and one that is slow to enter would hold up its launch.
 
-**Why those two sends stay.** The shim could go by the byte that an enclave sends once it has its credentials. But a program built with 0.4 or earlier sends none, and would be said to have done nothing.
-The test is `known_issue_so_does_one_that_is_killed_at_its_handover`.
+Going by the byte that an enclave sends once it has its credentials. A program built with 0.4 or earlier sends none, and would be said to have done nothing.
+
+**Test of the two sends.** `so_does_one_that_it_left_at_the_handover`. It replaces an expected failure whose enclave was killed with its handover waiting, which no stop of the platform brings about.
+A program that was built with 0.7 or earlier still exits 1 at that moment.

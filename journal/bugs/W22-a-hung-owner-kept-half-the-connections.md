@@ -26,3 +26,6 @@ Found by: the tester of the services. It is in release 0.5.
 
 **Weighed again, and not built.** A second group of listeners that the kernel prefers: it must differ in its bound device, and only root can clear that. Listening afresh once an older launch
 closes: that resets the connections that wait, and needs a thread that polls for the close.
+
+**Weighed a third time, and not built.** Each launch could post the listeners' order as locks, and a thread could steer again after each close. That thread needs a descriptor of the socket,
+which would keep the port open after the program has closed it. And a wrong number sends every connection to the hung owner, where today it gets half.

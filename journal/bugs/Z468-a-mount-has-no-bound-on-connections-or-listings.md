@@ -1,6 +1,6 @@
 # A mount has no bound on its connections or open listings
 
-Status: open
+Status: fixed
 Found by: testers of the mount and of outside assumptions
 
 **How it shows.** Under a limit of 2,048 open files, 1,100 idle clients ended a launch with `io`. Since the fix of Z438 the launch runs on, and its writes stall. Twenty open listings of 300,000 files took 846 MiB.
@@ -8,6 +8,15 @@ Found by: testers of the mount and of outside assumptions
 **Cause.** `accept_for_ever` has no limit, and each tunnel takes two descriptors of the process that keeps the volume. `FuseServer::listing` copies
 the whole directory for each handle.
 
-**The fix to try.** Admit only as many connections as leave the volume its descriptors. List a page at a time.
+**Fix for connections.** A gate's connections take at most five eighths of the descriptors, and the segments' quarter is among the rest. A tenth of that share is for callers that have shown no key yet,
+and each of those gives way after 2 s if another waits. A client beyond the bound gets the status 503. A proxy has a bound too, since it needs descriptors to find the next launch, and it raises its soft limit.
+The gate also notices when a reader of the output has left, which would else keep its place.
 
-**Tests.** None yet. Both need a real mount.
+**Fix for listings.** A `Listing` holds one page of 512 names, and the last name of each earlier page. An offset is a page's number and a name's hash, and each page is ordered by hash.
+The file server's peak in the tester's script fell from 846 to 85 MiB.
+
+**Rejected.** An offset that counts names, since `seekdir` would then skip names after a removal. One copy for all handles, since a directory that changes needs one for each.
+
+**Tests.** `a_gate_turns_away_the_connections_that_would_take_the_volumes_descriptors`, `callers_that_say_nothing_give_way_to_a_client`, and those in `crates/program/files/src/listing/tests.rs`.
+
+**Cost.** Under a limit of 2,048 files a gate takes 576 clients. A proxy of 0.7 gives the wrong reason for a 503. Names no longer come nearly sorted, and a listing of several pages can show names that were added meanwhile.

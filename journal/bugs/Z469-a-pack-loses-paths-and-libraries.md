@@ -1,6 +1,6 @@
 # A pack loses paths through `..`, and calls a packed library missing
 
-Status: open
+Status: fixed
 Found by: a tester of the project's outside assumptions
 
 **How it shows.** `run ../bin/app --mount /data` booted and exited 0, though the program never started. Debian's Java was refused for lack of
@@ -8,7 +8,9 @@ Found by: a tester of the project's outside assumptions
 
 **Cause.** The plan keeps `..`, and the folder before it is not packed. `add_libraries` runs `ldd` on each file alone.
 
-**The fix to try.** Have `RootFiles::follow` add each folder that it passes through. Accept a library whose name is among the packed files.
+**Fix.** The pack has an empty folder for each one that a path leaves by `..`. A library that the loader cannot find is accepted if a packed file has its name, unless the program itself needs it, since nothing
+could load it first. A refusal names the file that needs the library, and the setting that would find it.
 
-**Tests.** `known_issue_a_program_that_is_named_through_a_parent_folder_is_found_in_its_pack` and
-`known_issue_a_library_that_is_among_the_packed_files_is_not_called_missing`.
+**Tests.** `a_program_that_is_named_through_a_parent_folder_is_found_in_its_pack` and `a_library_that_is_among_the_packed_files_is_not_called_missing`.
+
+**Cost.** If a script starts a binary that lacks such a library, and sets no path to it, that now shows only at the launch.

@@ -115,6 +115,22 @@ fn a_boot_whose_file_is_linked_during_every_load_fences_nobody_in_vain() {
     assert!(opened.is_ok() || owner.confirm().is_ok(), "no instance is left");
 }
 
+#[test]
+#[should_panic = "Unavailable(Contested)"]
+fn known_issue_a_boot_ends_though_a_large_file_is_linked_during_every_load() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    let (born, _) = crate::start_log(&owner, b"record");
+    owner.close().unwrap();
+    site.hosts_file("disk", "log").set_len(129 << 20).unwrap();
+    let (log, link) = (files(&site.dir("disk")).remove(0), site.dir("backup").join("log"));
+    let opened = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap().open(|head| {
+        fs::hard_link(&log, &link).and_then(|()| fs::remove_file(&link))?;
+        Ok((head.verify(b"")?, head.open(born, "log")?))
+    });
+    opened.unwrap();
+}
+
 /// The file has its length and its bytes of before the load again, as when the cache has lost a copy over it.
 #[test]
 fn no_claim_rests_on_bytes_that_a_file_had_only_during_the_load() {
