@@ -17,3 +17,4 @@ Found by: `uneven_links_hardly_turn_a_request_away_and_cause_no_election`, after
 **Its cost.** After a short stall, a voter takes up to 20 ms longer to notice a split, as before. That now wears off in about 20 s, where it took 2.
 
 **Undone once.** The fix was part of V42's change, and went with it. It is now back alone.
+The long search for harmful delays, which had failed with that change, passes with this part of it.

@@ -17,6 +17,7 @@ But that model has no change of voters, and the rule [forked the log](X500-a-log
 One cut link between ordinary launches brings the same deadlock about, and does so on release 0.7.
 
 **Tests.** `a_voter_with_a_short_log_comes_to_lead_if_it_alone_reaches_a_majority`, in `crates/cell/node-core/tests/cell/hidden_commits.rs`, was the expected failure. The simulator's are in `lab/sim/src/tests/deadlocks.rs`.
-They cut the link. None scripts the seed's own story with second launches, and that seed no longer replays.
+They cut the link. `a_cell_opens_though_two_second_launches_hold_its_longest_logs`, in `struck_swaps.rs`, plays the seed's own story.
+Without the rule, 32 of 1,500 seeds of that story had no leader, and with it each of those opened.
 
 **Cost.** Two new messages at level 8. The cell has a leader about 4 s after the deadlock began, and only if the nodes involved run release 0.8.

@@ -84,7 +84,11 @@ fn a_cell_that_is_struck_in_a_swap_opens_by_itself_if_its_majority_is_left() {
 
 /// Restarts `count` followers, and loses another for good once their joiners have votes.
 fn lose_a_voter_in_a_swap(voters: u8, count: usize) -> (World, Vec<NodeId>) {
-    let mut world = kept_world(voters, 0, 0, ms(1000)).unwrap();
+    lose_a_voter_in_a_swap_with(0, voters, count)
+}
+
+fn lose_a_voter_in_a_swap_with(seed: u64, voters: u8, count: usize) -> (World, Vec<NodeId>) {
+    let mut world = kept_world(voters, 0, seed, ms(1000)).unwrap();
     let (leader, seats) = (leader(&world), usize::from(world.plan.voters));
     let joiners = Vec::from_iter((1..=count).map(|step| (leader + step) % seats).map(|id| {
         world.stop_node(id);
@@ -137,4 +141,34 @@ fn two_seats_run_both_of_their_voters_one_after_the_other() {
 #[ignore = "takes minutes"]
 fn at_length_a_cell_that_is_struck_in_a_swap_opens_by_itself() {
     on_all_cores(60..3000, |seed| _ = play(seed).unwrap_or_else(|it| panic!("seed {seed}: {it}")));
+}
+
+/// Two seats run both of their voters beside two lost ones, and all stop just as they have a leader.
+/// Now and then, only the second launches have synced its first entry.
+fn stop_at_an_election_among_second_launches(seed: u64) -> Checked {
+    let (mut world, _) = lose_a_voter_in_a_swap_with(seed, 5, 2);
+    world.end_node((leader(&world) + 4) % 5, Death::PowerLoss);
+    world.plan.sync = ms(5);
+    stop_all(&mut world);
+    let limit = world.now + CALM_TIMEOUT;
+    while world.leader(0).is_none() && world.step(limit)? {}
+    let time = world.rng.up_to(ms(12));
+    world.run_for(time)?;
+    stop_all(&mut world);
+    world.finish()
+}
+
+#[test]
+fn a_cell_opens_though_two_second_launches_hold_its_longest_logs() {
+    let play = stop_at_an_election_among_second_launches;
+    let is_deadlocked = |&seed: &u64| Bug::NoBallotIsPassedOn.plant(|| play(seed)).is_err();
+    let seed = (0..1500).find(is_deadlocked).expect("about one seed in fifty is");
+    fails_only_with(Bug::NoBallotIsPassedOn, "has no leader", || play(seed));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn at_length_a_cell_opens_after_a_stop_among_second_launches() {
+    let play = stop_at_an_election_among_second_launches;
+    on_all_cores(0..1500, |seed| assert_eq!(play(seed), Ok(()), "seed {seed}"));
 }
