@@ -45,6 +45,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [C, Python and measured scripts](other-languages.md) | How do other languages get the same promises from one SDK? |
 | | [A mounted directory](mount.md) | How is an unmodified program kept from a rollback, a clone and its host, and what does that cost? |
 | | [Hiding a mounted program's exit code](exit-codes.md) | Can a status be kept from a host whose every user may ask the kernel for it? |
+| | [Silence at a gate and at a proxy](silent-peers.md) | How is a vanished machine or a replaced launch noticed, without cutting off a slow one? |
 | | [Real programs](real-programs.md) | How do native packages, data files and the limits of `run` reach an enclave? |
 | | [Sealed SQL from C](sql-from-c.md) | What shape of interface is safe under coroutines and `longjmp`? |
 | | [Python's SQL driver](python-sql-driver.md) | How do the engine's rules hold under signals, greenlets, Django and SQLAlchemy? |

@@ -3,7 +3,7 @@
 use crate::connection_threads::accept_for_ever;
 use crate::opening::{GateRequest, parse_status, read_head};
 use crate::owner_search::{AttestedGate, OwnerSearch, TrustLoader, dial, unreachable_gate};
-use crate::room::{Arrival, ConnectionRoom, limit_on_open_files};
+use crate::room::{ConnectionRoom, NewCaller, limit_on_open_files};
 use crate::silence::SilenceWatch;
 use crate::tunnel::{PIECE, flush_on_close, pass_requests, reset_on_close};
 use std::io;
@@ -107,7 +107,7 @@ impl GateClient {
     async fn join(
         self: Arc<Self>,
         mut local: TcpStream,
-        arrival: Arrival,
+        arrival: NewCaller,
         port: u16,
         warn: fn(&ChannelError),
     ) -> io::Result<()> {

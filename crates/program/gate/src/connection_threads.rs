@@ -3,7 +3,7 @@
 //! Waking a thread costs its waker more than relaying a reply does, and the waker is often the program. So each
 //! connection stays on one thread, and that stays awake through a burst. See `journal/mount.md`.
 
-use crate::room::{Arrival, ConnectionRoom};
+use crate::room::{ConnectionRoom, NewCaller};
 use std::io;
 use std::net::TcpStream;
 use std::num::NonZero;
@@ -29,7 +29,7 @@ struct ConnectionThread {
 pub(crate) async fn accept_for_ever<F: Future<Output = io::Result<()>> + Send + 'static>(
     listener: std::net::TcpListener,
     room: &Arc<ConnectionRoom>,
-    attend: impl Fn(tokio::net::TcpStream, Arrival) -> F + Clone + Send + 'static,
+    attend: impl Fn(tokio::net::TcpStream, NewCaller) -> F + Clone + Send + 'static,
 ) -> io::Result<()> {
     static THREADS: tokio::sync::OnceCell<Vec<ConnectionThread>> =
         tokio::sync::OnceCell::const_new();

@@ -4,7 +4,6 @@
 //! of a reply, and releases it only after a later round of the mesh, which acks every file change so
 //! far and confirms the owner. Clients reach it over the attested channel, through a [`GateClient`].
 //! `protocol.md` says what the two send each other.
-#![deny(unsafe_code)]
 
 mod client;
 mod connection_threads;

@@ -19,7 +19,7 @@ pub(crate) struct ConnectionRoom {
 }
 
 /// The place of a connection that has yet to be admitted.
-pub(crate) struct Arrival {
+pub(crate) struct NewCaller {
     room: Arc<ConnectionRoom>,
     _place: OwnedSemaphorePermit,
 }
@@ -34,7 +34,7 @@ impl ConnectionRoom {
     }
 
     /// Later callers wait in the listener's backlog meanwhile.
-    pub async fn arrive(self: &Arc<Self>) -> Arrival {
+    pub async fn arrive(self: &Arc<Self>) -> NewCaller {
         let place = match self.arrivals.clone().try_acquire_owned() {
             Ok(place) => place,
             Err(_) => {
@@ -44,11 +44,11 @@ impl ConnectionRoom {
                 place.expect("it is never closed")
             }
         };
-        Arrival { room: self.clone(), _place: place }
+        NewCaller { room: self.clone(), _place: place }
     }
 }
 
-impl Arrival {
+impl NewCaller {
     /// Returns once it has had its turn, and another caller needs its place.
     pub async fn must_give_way(&self) {
         sleep(TURN_IN_A_CROWD).await;

@@ -4,7 +4,7 @@ use crate::connection_threads::accept_for_ever;
 use crate::holding::{HeldPiece, relay_held};
 use crate::opening::{GateRequest, answer_head, parse_opening, read_head};
 use crate::output::ProgramOutput;
-use crate::room::{Arrival, ConnectionRoom};
+use crate::room::{ConnectionRoom, NewCaller};
 use crate::silence::SilenceWatch;
 use crate::tunnel::{flush_on_close, pass_requests, reset_on_close};
 use std::collections::BTreeMap;
@@ -79,7 +79,7 @@ impl ReplyGate {
         self.admitted.closed().await;
     }
 
-    async fn attend(self: Arc<Self>, socket: TcpStream, arrival: Arrival) -> io::Result<()> {
+    async fn attend(self: Arc<Self>, socket: TcpStream, arrival: NewCaller) -> io::Result<()> {
         socket.set_nodelay(true)?;
         let silence = SilenceWatch::on(&socket)?;
         let caller = tokio::select! {
@@ -105,7 +105,7 @@ impl ReplyGate {
     async fn admit(
         &self,
         socket: TcpStream,
-        arrival: &Arrival,
+        arrival: &NewCaller,
     ) -> io::Result<Option<AdmittedCaller>> {
         let opening = async {
             let mut client = self.tls.accept(socket).await?;
