@@ -53,7 +53,7 @@ recovery may rely on it.
 | `order_turns` | Starts afresh. It orders keys' turns, and feeds the halt challenge, which is new anyway. |
 | `unwritten_founders` | Starts with every founder unwritten, so the activation waits to hear them again. |
 | `sync_probe`, `disk_trial`, `change_due_since` | A leader's. It resumes as a follower, and probes anew in a new term. |
-| `links`, `round_trip`, `touch`, `catch_up`, `told_applied`, `roll_call_after_pause`, `is_returning`, `voters_up`, `leader_watch`, `watched_term`, `doubted_term`, `slow_disks`, `failing_voters`, `opinions`, `disk_has_failed`, `next_tick` | Health and timers. Only progress depends on them. |
+| `links`, `round_trip`, `touch`, `ballots`, `catch_up`, `told_applied`, `roll_call_after_pause`, `is_returning`, `voters_up`, `leader_watch`, `watched_term`, `doubted_term`, `slow_disks`, `failing_voters`, `opinions`, `disk_has_failed`, `next_tick` | Health and timers. Only progress depends on them. |
 
 ## [`Consensus`](../crates/cell/node-core/src/consensus/mod.rs)
 
