@@ -42,7 +42,8 @@ groups:
         annotations:
           summary: One more failed voter stops cell {{ $labels.cell }}.
           description: >-
-            A node is down or behind, and `tallyguard status` names its seat. Start its node, or add a spare seat.
+            The cell has no voter left to lose, so stop no node. `tallyguard status` names the seats that are down or
+            behind. Start their nodes, or add a spare seat.
       - alert: TallyguardCellDegraded
         expr: >-
           min by (cell) (tallyguard_healthy and tallyguard_is_leader == 1) == 0
@@ -52,7 +53,8 @@ groups:
         annotations:
           summary: A voter of cell {{ $labels.cell }} is down or behind, a change of voters is stuck, or the cell awaits its activation.
           description: >-
-            A node is down or behind, and `tallyguard status` names its seat. Start its node, or add a spare seat.
+            `tallyguard status` says which of these it is. Start a voter that is down, or add a spare seat. Finish a
+            founding or a recovery that awaits its activation.
       - alert: TallyguardNoMarginAfterZone
         expr: >-
           quantile by (cell) (0.5, clamp_max(tallyguard_failures_tolerated_after_zone, 1) and tallyguard_healthy == 1) < 1
@@ -67,7 +69,8 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down, or cannot join its cell."
           description: >-
-            A node is down or behind, and `tallyguard status` names its seat. Start its node, or add a spare seat.
+            Start the node. If it runs, `tallyguard status` says why it cannot join. If its machine is gone, replace its
+            seat.
       # Each end of a bad link blames the other, so only a majority's word names a node.
       - record: cell_peer:blamed_by_a_majority
         expr: >-
@@ -82,8 +85,8 @@ groups:
         annotations:
           summary: Seat {{ $labels.peer }} of cell {{ $labels.cell }} runs, but most nodes cannot reach it in time. Mend its network.
           description: >-
-            The nodes run, but most of them cannot reach the named one in time, or the two named cannot reach each
-            other. Programs are served meanwhile. Mend the network: a restart does not help.
+            The node runs, but most of the others cannot reach it in time. Programs are served meanwhile. Mend its
+            network: a restart does not help.
       - alert: TallyguardLinkFault
         expr: >-
           avg_over_time(tallyguard_peer_unreached[5m]) > 0.2
@@ -94,8 +97,8 @@ groups:
         annotations:
           summary: The link between seats {{ $labels.seat }} and {{ $labels.peer }} of cell {{ $labels.cell }} is cut or slow. Restart neither.
           description: >-
-            The nodes run, but most of them cannot reach the named one in time, or the two named cannot reach each
-            other. Programs are served meanwhile. Mend the network: a restart does not help.
+            Both nodes run, but cannot reach each other in time. Programs are served meanwhile. Mend the link: a restart
+            does not help.
       - alert: TallyguardNodeUnreached
         expr: tallyguard_links{kind="client"} == 0 and on (cell) max by (cell) (tallyguard_links{kind="client"}) > 0
         for: 5m
@@ -212,8 +215,7 @@ groups:
         annotations:
           summary: Cell {{ $labels.cell }} keeps changing its leader.
           description: >-
-            The leader keeps changing, or a node's sync of a group of writes takes over 20 ms. Look for a starved CPU, a
-            lossy link or a failing disk, and replace that seat.
+            The leader keeps changing. Look for a starved CPU, a lossy link or a failing disk, and replace that seat.
       - alert: TallyguardSlowDisk
         expr: histogram_quantile(0.99, rate(tallyguard_sync_seconds_bucket[5m])) > 0.02
         for: 10m
@@ -221,8 +223,8 @@ groups:
         annotations:
           summary: The log of {{ $labels.instance }} takes over 20 ms to sync.
           description: >-
-            The leader keeps changing, or a node's sync of a group of writes takes over 20 ms. Look for a starved CPU, a
-            lossy link or a failing disk, and replace that seat.
+            The node's sync of a group of writes takes over 20 ms. Look for a failing disk, or for another process that
+            keeps it busy, and replace the disk or the seat.
       - alert: TallyguardLogLinesLost
         expr: increase(tallyguard_log_lines_lost_total[10m]) > 0
         labels: { severity: ticket }
@@ -266,8 +268,8 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reaches no serving node of {{ with $labels.cell }}cell {{ . }}{{ else }}any cell{{ end }}."
           description: >-
-            The relay does not run, or reaches no cell, or not a cell that others reach. Check its network, and the
-            addresses that it was given. Agents get round a gateway, but a host's programs depend on its agent.
+            The relay reaches no cell, or not a cell that others reach. Check its network, and the addresses that it was
+            given. Agents get round a gateway, but a host's programs depend on its agent.
       - alert: TallyguardRelayDown
         expr: up{job="tallyguard-relay"} == 0
         for: 5m
@@ -275,8 +277,8 @@ groups:
         annotations:
           summary: The relay {{ $labels.instance }} is down.
           description: >-
-            The relay does not run, or reaches no cell, or not a cell that others reach. Check its network, and the
-            addresses that it was given. Agents get round a gateway, but a host's programs depend on its agent.
+            The relay does not run, or Prometheus cannot reach it. Start it again. Agents get round a gateway, but a
+            host's programs depend on its agent.
       - alert: TallyguardRelayFull
         expr: increase(tallyguard_relay_clients_refused_total[10m]) > 0
         labels: { severity: ticket }
@@ -396,13 +398,13 @@ groups:
         annotations:
           summary: Something that is not a node of its cell spoke to the peer port of {{ $labels.instance }}.
           description: >-
-            Something sent a node a handshake or a request that failed its checks. Find the sender by its connections.
-            Nothing that it sent was acted on.
+            A handshake on the node's peer port failed its checks. Find the sender by its connections. Nothing that it
+            sent was acted on.
       - alert: TallyguardTampering
         expr: sum by (cell, reason) (increase(tallyguard_dropped_total[10m])) > 0
         labels: { severity: ticket }
         annotations:
           summary: A host is sending {{ $labels.reason }} frames to cell {{ $labels.cell }}.
           description: >-
-            Something sent a node a handshake or a request that failed its checks. Find the sender by its connections.
-            Nothing that it sent was acted on.
+            Requests on a node's client port failed their checks. Find the sender by its connections. Nothing that it
+            sent was acted on.

@@ -185,6 +185,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Hostile stores](hostile-stores.md) | How can each attack on copies be shown to have teeth, and what could a hostile host use up? |
 | | [Fetches between stores](fetches-between-stores.md) | How does a store mend at its best peer's speed, without fetching everything twice? |
 | | [Passes over a store's volumes](passes-over-volumes.md) | How does a store with 20,000 volumes go on answering? |
+| | [Units and pinned images](units.md) | How does a program outlast its host's upgrade, and how is the guide tested under systemd? |
 | | [The scrub](scrub.md) | How often can a store hash its files? |
 | | [Large volumes in the benchmark](benchmark-large-volumes.md) | Why did the fleet run late when it cloned 100 MB? |
 | | [The benchmark's fleet](benchmark-fleet.md) | How do 40,000 volumes on one machine stay out of the figures? |

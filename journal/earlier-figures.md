@@ -453,3 +453,100 @@ These are quiet runs of 12 s of `keyhold.toml`, in turn.
 |---|---|---|---|---|---|
 | 2.8 | 5.2 | 9.5 | 60 | 81 | 0.2 |
 | 2.6 | 5.0 | 8.9 | 79 | 101 | 0.2 |
+
+## Each run behind the manual of release 0.8
+
+The manual gives the range of these runs, and their methods. Each list here has them in order.
+
+### On one machine
+
+| p50, ms | p99, ms | p99.9, ms | The mesh's CPU-µs a write | `fleet_late_p99_ms` |
+|---|---|---|---|---|
+| 3.1, 3.1, 3.1 | 5.8, 6.5, 5.7 | 8.8, 24, 7.6 | 20, 20, 20 | 0.3, 0.3, 0.3 |
+
+### Slow voters, lost messages and boots
+
+| Workload | Result |
+|---|---|
+| `slow-voters-then-kill.toml` | The longest write took 11, 12, 23 ms. |
+| `lossy-host.toml`, which loses a tenth of all messages | The p99 was 186, 186, 185 ms. |
+| `boot-rush.toml`, on 16 cores with `--threads 8` | 6,000 programs booted in 0.73, 0.66, 0.73 s. The worst second's p99 was 19, 16, 19 ms, which misses the file's bound of 10. |
+| The same on 32 cores, with five nodes, 20,000 programs and 50,000 writes a second | 13,333 programs booted in 1.48, 1.64, 1.59 s. The worst second's p99 was 18, 28, 24 ms. |
+
+### Surges, lost packets and recoveries
+
+| What happens | Waits, ms |
+|---|---|
+| A fifth of the programs offer twice what their cell's links carry | The median read of any program took 15, 11, 15, and the p99 was 58, 48, 58. |
+| `scripts/bench-loss` drops 1% of the packets between agents and gateways, at 50,000 writes a second | The writes' p99 was 13, 13, 13. |
+| The cell of 5,000 such programs is down for a second, and is then recovered | No program exited. The longest write took 2,600, 2,600, 2,500. |
+
+### With three copies
+
+| Workload | p99.9, ms | p99.999 | Longest | The last takeover, s | `fleet_late_p99_ms` |
+|---|---|---|---|---|---|
+| `three-copies.toml`, cut to 8 s | 7.6, 6.7, 5.1 | 9.2, 9.0, 6.7 | 9.2, 9.1, 6.9 | | 0.2, 0.2, 0.2 |
+| `bad-disks.toml` | 8.0, 7.1, 6.5 | 26, 90, 27 | 35, 109, 35 | | 0.3, 0.3, 0.3 |
+| `host-loss.toml`'s first two faults, in 12 s | 7.7, 7.6, 5.4 | 13, 9.9, 10 | 14, 10, 11 | 1.1, 1.1, 1.1 | 0.3, 0.3, 0.3 |
+| `zone-loss.toml`, cut to 65 s | 34, 26, 32 | 70, 65, 77 | 76, 75, 91 | 1.2, 1.1, 1.1 | 3.1, 1.4, 1.3 |
+
+| Workload | p99.9, ms | p99.999 | Longest |
+|---|---|---|---|
+| `zone-loss-then-slow-disks.toml` | 17, 8.6, 9.3 | 27, 18, 19 | 29, 21, 21 |
+| The same, with 12,000 more writes a second on one volume | 17, 7.6, 13 | 26, 21, 24 | 27, 23, 25 |
+| `slow-disks-then-zone-loss.toml` | 24, 8.0, 8.1 | 39, 19, 19 | 40, 20, 19 |
+| The same, with two disks of a group turning slow together | 18, 15, 17 | 70, 72, 80 | 72, 72, 86 |
+| `bad-disks.toml`, shortened | 25, 29, 27 | 38, 68, 39 | 42, 71, 48 |
+
+In 10 s of `three-copies.toml`, the p50 was 2.5, 2.5 and 4.8 ms, against 2.3, 2.1 and 2.8 with one copy. The last pair was not quiet.
+
+A wiped store mended a volume of 1 GB on tmpfs at 386, 412 and 446 MB a second, from two zones that a proxy put 20 ms away. From one zone it got 270 to 310, and over a link of 1 Gbit/s it got 114 to 120.
+A link carries at most 8 MiB in each round trip. The machine was not quiet. [The journal](fetches-between-stores.md) has the runs.
+
+### On separate machines
+
+| Workload | p50, ms | p99 | p99.9 | p99.999 | Longest | The last of 13,333 takeovers, s | Spares had their copies, s |
+|---|---|---|---|---|---|---|---|
+| `zone-loss.toml`, cut to 25 s | 18, 18 | 98, 104 | 183, 178 | 354, 358 | 472, 506 | 2.3, 2.6 | 6, 6 |
+| `zone-loss-then-slow-disks.toml` | 17 | 101 | 178 | 524 | 801 | 2.3 | 7 |
+| `slow-disks-then-zone-loss.toml` | 17 | 112 | 181 | 358 | 505 | 3.2 | 8 |
+
+### A volume of 10 GB
+
+| What | Result | Target |
+|---|---|---|
+| Updates in batches | 430,000 a second | 200,000 |
+| Peak memory | 281 MiB | 512 |
+| Peak size of the files, in times the data | 1.8 | 2 |
+| Bytes written, in times those updated | 7.3 | 10 |
+| A cold boot | 3.7 s, where reading the files takes 3.4 | 1.5 times that |
+| With `--check-later` | 0.12 s | 1 |
+| A standby's takeover | 33, 179, 87, 68, 144 ms | 200 |
+
+`scripts/bench-large-copies.py target/release /dev/shm 10000 100000` fills `kv` with 10 GB in three copies, and three times kills it and its host's store in the middle of a merge.
+On a crowded machine, the program acked again on another host after 0.50, 0.50 and 0.79 s. It took at most 262 MiB, and every value was then right.
+
+### Through each interface
+
+| Call | Rust | C | Python | `asyncio` |
+|---|---|---|---|---|
+| Put, back to back | 3.0, 1.1 | 2.8, 1.1 | 2.9, 1.1 | 3.3, 1.3 |
+| Get, back to back | 0.18, 0.09 | 0.18, 0.09 | 0.20, 0.10 | 0.36, 0.21 |
+| Put, 5 ms apart | 4.0, 1.7 | 4.0, 1.7 | 4.1, 1.8 | 4.4, 1.9 |
+| Get, 5 ms apart | 0.79, 0.62 | 0.87, 0.61 | 0.91, 0.70 | 1.04, 0.77 |
+
+### Unmodified programs
+
+| Load | Plain disk | Mounted, through the gate | Share, by the medians |
+|---|---|---|---|
+| Redis with `appendfsync always`, `SET`, 1 client | 2.5, 2.5, 2.4 | 0.52, 0.47, 0.49 | 20% |
+| The same, 200 clients | 76, 64, 69 | 34, 31, 32 | 47% |
+| `GET`, 200 clients | 65, 61, 77 | 68, 64, 65 | 99% |
+| `pgbench -N` | 11.3, 10.4, 11.8 | 5.6, 5.2, 5.6 | 49% |
+| `pgbench -S` | 87, 83, 83 | 51, 48, 51 | 61% |
+
+### Notes on those runs
+
+Release 0.7 was no quicker in turn with the runs of Keyhold on one machine, though [earlier ones](room.md#speed) showed 3 to 6% more CPU in programs. A hot volume at 500,000 writes a second and a
+large volume's updates were about as quick as in 0.7. The runs of surges, lost packets and recoveries came before [a small change](surges.md#the-gain) to how answers are timed.
+With three copies, the first run of `bad-disks.toml` and the first two of `zone-loss.toml` were not quiet. Of the runs through each interface, the first was on a noisy machine, and a third's output was lost.

@@ -1,13 +1,19 @@
 # The shipped units run only one program on a host
 
-Status: open
+Status: fixed
 Found by: a new user who put the manual into production
 
-**How it shows.** Deploying a second program overwrote the first, whose launches failed at their next restart. The guide's `kv` exits at once under
+**How it showed.** Deploying a second program overwrote the first, whose launches failed at their next restart. The guide's `kv` exits at once under
 its unit, so the guide's wait for it never ends.
 
-**Cause.** Both units run one path for every volume, take no `--set`, and give no input. The rehearsal imitates them with one program and a pipe.
+**Cause.** Both units ran one path for every volume, took no `--set`, and counted as started before the launch. The rehearsal imitated them with a pipe that they lack.
 
-**The fix to try.** Put `%i` in the image's path, read flags from a file for each volume, and deploy the HTTPS limiter in the guide.
+**Fix.** Each volume has a folder, with its `image` and its `settings`. `run` tells systemd once the platform has launched the program, so a start with a wrong image fails.
+The standby's unit restarts after exit code 0 too, which is what a crashed mounted program gives. The guide deploys the HTTPS limiter, one home at a time, and stops at a failure.
+The rehearsal has no pipe.
 
-**Test.** `known_issue_the_units_can_run_another_program_for_each_volume`. None shows the guide's `kv`.
+**Test.** `scripts/check-guide` runs two programs on the same hosts under a real systemd, deploys a wrong image, and ends a mounted program three times.
+
+**Cost.** The new units need a step of the upgrade. `deploy` waits two seconds on each home.
+
+**What remains.** A release that fails only once it owns the volume passes `deploy` while it is a standby.

@@ -1,13 +1,18 @@
 # Twenty tests fail without tools that no page lists
 
-Status: open
+Status: fixed
 Found by: a newcomer who ran the README's tests as an ordinary user
 
-**How it shows.** Without Python, OpenSSL and curl, 20 tests fail, though the page on testing says that such tests are skipped. 22 others failed under
+**How it showed.** Without Python, OpenSSL and curl, 20 tests fail, though the page on testing says that such tests are skipped. 22 others failed under
 a limit of 1,024 open files, which the cluster tests now raise.
 
-**Cause.** Those tests run their tools with no check.
+**Cause.** Cargo runs a suite's meshes in one process, and nextest does not. CI runs as root with every tool, so it met neither fault.
 
-**The fix to try.** Skip them aloud, as the tests of mounts do.
+**Fix.** The cluster tests raise their limit on open files. The README lists the three tools, and the page on testing no longer says that tests skip without them.
+Skipping those twenty would have hidden the attacks on Python programs and the tests of the guides' HTTPS.
 
-**Tests.** None, since it is a fault of the tests themselves.
+**Test.** `scripts/check-ordinary-user` runs the tests that name root or another tool as `nobody`, in one process, with 64 files for each thread and only the listed tools on the path.
+
+**Time.** Four of the simulator's slowest tests played their seeds on one thread, and now play the same seeds on all cores.
+
+**What remains.** That script picks its tests by words in their source, so it can miss one that needs root in a new way. Running every test twice would nearly double CI's time.

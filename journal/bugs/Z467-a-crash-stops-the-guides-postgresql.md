@@ -1,13 +1,15 @@
 # A crash at its start stops the guide's PostgreSQL for good
 
-Status: open
+Status: fixed
 Found by: a tester of the mount
 
-**How it shows.** A launch died after PostgreSQL had created `postmaster.pid`, and before it had written to it. Every later launch ended at once. The
+**How it showed.** A launch died after PostgreSQL had created `postmaster.pid`, and before it had written to it. Every later launch ended at once. The
 data was whole.
 
-**Cause.** `start-postgres` leaves the old lock file in place, and PostgreSQL refuses an empty one.
+**Cause.** `start-postgres` left the old lock file in place, and PostgreSQL refuses an empty one.
 
-**The fix to try.** Add `rm -f pg/postmaster.pid` to the script. That is safe, since the mesh allows one owner.
+**Fix.** The script removes `postmaster.pid`. That is safe, since the mesh allows one owner. The mount cannot help, because the empty file was the acked state.
 
-**Test.** `known_issue_the_script_for_postgresql_removes_the_lock_file_of_a_crashed_launch`.
+**Test.** `the_script_for_postgresql_removes_the_lock_file_of_a_crashed_launch`.
+
+**Cost.** None, but an existing pack must be made again with the new script.

@@ -52,7 +52,25 @@ pub(crate) fn on_all_cores<C>(cases: impl Iterator<Item = C> + Send, play: impl 
     });
 }
 
-/// The same, with keepers in just those seeds for which `has_keepers` holds.
+/// Like `find`, on all cores. A panic counts only if no earlier seed is found, so timing decides nothing.
+#[cfg(all(test, debug_assertions))]
+pub(crate) fn first_seed(
+    seeds: impl Iterator<Item = u64> + Send,
+    is_it: impl Fn(u64) -> bool + Sync,
+) -> Option<u64> {
+    use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+    let ends = Mutex::new(BTreeMap::new());
+    on_all_cores(seeds.take_while(|_| ends.lock().unwrap().is_empty()), |seed| {
+        let outcome = catch_unwind(AssertUnwindSafe(|| is_it(seed)));
+        if !matches!(outcome, Ok(false)) {
+            ends.lock().unwrap().insert(seed, outcome);
+        }
+    });
+    let (seed, outcome) = ends.into_inner().unwrap().pop_first()?;
+    Some(outcome.map_or_else(|panic| resume_unwind(panic), |_| seed))
+}
+
+/// Like [`sweep`], with keepers in just those seeds for which `has_keepers` holds.
 pub(crate) fn sweep_as(
     seeds: Range<u64>,
     limits: Limits,

@@ -173,7 +173,9 @@ fn print_active(cell: &Cell, charter: &Charter, output: OutputMode) -> anyhow::R
 pub fn describe_active(cell: &Cell, charter: &Charter) -> String {
     let (id, path) = (charter.id(), cell.charter_path());
     let programs = match (&charter.body.recovery, charter.body.rules.recovery) {
-        (Some(_), RecoveryRule::Allowed) => "Programs now exit, and boot on it when restarted.",
+        (Some(_), RecoveryRule::Allowed) => {
+            "Running programs carry on, or exit with code 3 and boot on it when restarted."
+        }
         _ => "Programs need manifests that pin this identity; see `tallyguard manifest program`.",
     };
     let holders = match (charter.has_waiver(), &charter.body.recovery) {

@@ -152,8 +152,10 @@ fn safe_to_stop(
     let serving = Vec::from_iter(counts.iter().filter(serves).map(|count| &count.volume.name));
     let mut text = format!("it is safe: {} volumes have copies in two other zones", counts.len());
     if !serving.is_empty() {
-        text +=
-            &format!("\nthe programs of {} of them run there, and need standbys", serving.len());
+        text += &format!(
+            "\nthe programs of {} of them run there; see that each has a standby, which was not checked",
+            serving.len()
+        );
     }
     Ok(output.print(&json!({"safe": true, "volumes": counts.len(), "serving": serving}), text)?)
 }

@@ -8,6 +8,7 @@ use crate::operator::Chore;
 use crate::plan::{FaultRates, Plan};
 use crate::rng::{SeededRng, ms};
 use crate::story::{Run, fails_syncs, is_harsh, run_with};
+use crate::sweep::first_seed;
 use crate::world::World;
 use tallyguard_node_core::Node;
 use tallyguard_protocol::planted::Bug;
@@ -20,7 +21,9 @@ fn is_caught(bug: Bug, symptom: &str) {
 /// The usual seeds must fail. Most fail on the cause, so more may be needed to show the `harm`.
 fn is_caught_by_the_harsh_operator(bug: Bug, harm: &str) {
     is_caught_among(SEEDS.filter(|&seed| is_harsh(seed)), bug, "");
-    is_caught_among((0..10 * SEEDS.end).filter(|&seed| is_harsh(seed)), bug, harm);
+    let harms = |seed| bug.plant(|| run(seed)).violation.is_some_and(|it| it.contains(harm));
+    let seed = first_seed((0..10 * SEEDS.end).filter(|&seed| is_harsh(seed)), harms);
+    is_caught_among(seed.into_iter(), bug, harm);
 }
 
 fn is_caught_among(seeds: impl Iterator<Item = u64>, bug: Bug, symptom: &str) {
@@ -131,12 +134,12 @@ fn a_head_that_ignores_the_rules_index_is_caught() {
         chores: vec![Chore::SetVoters],
         ..Plan::draw(rng)
     };
-    let catches = |&seed: &u64| {
+    let catches = |seed| {
         assert_eq!(run_with(seed, draw).violation, None, "seed {seed} fails without the bug");
         let run = Bug::HeadIgnoresRulesIndex.plant(|| run_with(seed, draw));
         run.violation.is_some_and(|violation| violation.contains("stale answer"))
     };
-    println!("seed {} catches it", SEEDS.into_iter().find(catches).expect("some seed catches it"));
+    println!("seed {} catches it", first_seed(SEEDS, catches).expect("some seed catches it"));
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use crate::calm::CALM_TIMEOUT;
 use crate::plan::Plan;
 use crate::rng::{SeededRng, ms};
+use crate::sweep::on_all_cores;
 use crate::world::{Checked, World};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest, Review};
 use tallyguard_protocol::census::Whereabouts;
@@ -132,8 +133,12 @@ fn play(seed: u64) -> Checked<Stage> {
 #[test]
 fn a_retirement_ends_and_strands_no_volume() {
     let seeds = std::env::var("RETIREMENT_SEEDS").map_or(150, |it| it.parse().unwrap());
-    let stages = (0..seeds).map(|it| play(it).unwrap_or_else(|why| panic!("seed {it}: {why}")));
-    let stages = Vec::from_iter(stages);
+    let stages = std::sync::Mutex::new(Vec::new());
+    on_all_cores(0..seeds, |seed| {
+        let stage = play(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+        stages.lock().unwrap().push(stage);
+    });
+    let stages = stages.into_inner().unwrap();
     for stage in [Stage::Telling(1), Stage::AwaitingMovesToIt, Stage::Draining, Stage::Retired] {
         assert!(stages.contains(&stage), "the chaos never ended at {stage:?}");
     }

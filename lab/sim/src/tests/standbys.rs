@@ -3,6 +3,8 @@
 use super::planted::is_caught_when_run;
 use crate::plan::Plan;
 use crate::story::{Run, fails_syncs, run_with};
+use crate::sweep::on_all_cores;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use tallyguard_check::{Op, Outcome};
 use tallyguard_protocol::planted::Bug;
 
@@ -18,15 +20,17 @@ fn run(seed: u64) -> Run {
 
 #[test]
 fn standbys_keep_every_promise() {
-    let mut takeovers = 0;
-    for seed in 0..100 {
+    let takeovers = AtomicUsize::new(0);
+    on_all_cores(0..100, |seed| {
         let Run { violation, history, .. } = run(seed);
         assert_eq!(violation, None, "seed {seed}");
         let boots = history.iter().filter(|it| matches!(it.op, Op::Boot { .. }));
-        takeovers += boots
+        let count = boots
             .filter(|it| it.outcome == Outcome::Ok && it.instance.starts_with("standby"))
             .count();
-    }
+        takeovers.fetch_add(count, Ordering::Relaxed);
+    });
+    let takeovers = takeovers.into_inner();
     assert!(takeovers > 50, "only {takeovers} standbys took over");
 }
 

@@ -84,11 +84,21 @@ impl Stranded {
 impl fmt::Display for Stranded {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match *self {
-            Self::Unasked { unsigned } => write!(
-                f,
-                "The cell has NOT listed its volumes, so any that another mesh directory created may \
-                 stop too. Of those that were signed here, {unsigned} have no manifest that meets it."
-            ),
+            Self::Unasked { unsigned } => {
+                match unsigned {
+                    0 => {
+                        write!(f, "Every volume that was signed here has a manifest that meets it.")
+                    }
+                    count => write!(
+                        f,
+                        "Of the volumes that were signed here, {count} have no manifest that meets it."
+                    ),
+                }?;
+                f.write_str(
+                    " The cell has NOT listed its volumes, so any that another mesh directory \
+                     created were not checked, and may stop.",
+                )
+            }
             Self::Listed { unsigned, booted_below } => {
                 write!(
                     f,
