@@ -1,4 +1,4 @@
-//! A mounted program on a host whose `tallyguard` is not the one that signed it.
+//! A pack on a host whose `tallyguard` or Python is not the one that its manifest pins.
 
 use super::can_mount_with;
 use crate::support::{BINARY, Dev, Program, run};
@@ -34,4 +34,18 @@ fn a_pack_is_served_by_the_binary_that_is_kept_beside_its_manifest() {
     // As for a manifest of release 0.7, whose binary the operator keeps by hand.
     fs::rename(mesh.scratch("earlier"), images.join("tallyguard-0.7")).unwrap();
     launch().booted();
+}
+
+#[test]
+fn a_python_pack_outlasts_an_update_of_its_interpreter() {
+    // The program opens no volume, so an empty file stands for the package.
+    const STEPS: &str = r#"mkdir -p app/tallyguard; : > app/tallyguard/libtallyguard.so
+        echo 'print("it runs")' > app/__main__.py; cp /usr/bin/python3 .
+        "$0" pack app --python "$PWD/python3"
+        "$0" manifest program --mesh "$1" --image=app.pyz --name=a --security-version=1 --volume=v --out=.
+        echo >> python3
+        "$0" run ./app.pyz --mesh "$1" --manifest=v.manifest --disk=disk --timeout=120"#;
+    let (mesh, mut shell) = (Dev::start(&["--nodes=3"]), Command::new("sh"));
+    shell.args(["-ec", STEPS, BINARY]).arg(&mesh.dir).current_dir(mesh.scratch(""));
+    assert!(run(&mut shell).ok().stdout.ends_with("it runs\n"));
 }
