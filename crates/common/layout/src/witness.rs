@@ -48,6 +48,11 @@ impl Witness {
         self.acked_counter = acked_counter;
     }
 
+    /// The last write that was surely acked.
+    pub fn acked_write(&self) -> u64 {
+        self.acked_write
+    }
+
     /// Whether it would notice the loss of the write that made `state`.
     pub fn proves(&self, state: Digest) -> bool {
         self.acked_write >= counter_of(state)

@@ -178,6 +178,7 @@ pub enum Bug {
     StoreNeverFreezes,
     RecoveredHeadNeedsOnlyReceipts,
     OneZonesProofIsOnlyAVote,
+    UnreadLogProvesNothing,
     DrainedZoneCountsAsWhole,
     EmptyVolumeNamesNoGroup,
     OlderGroupMayClaim,

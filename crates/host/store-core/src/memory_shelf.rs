@@ -27,6 +27,7 @@ struct MemoryDirectory {
     hashed: BTreeSet<FileName>,
     proofs: BTreeMap<FileName, Vec<u8>>,
     is_unreadable: bool,
+    fails_reads: bool,
     touched: BTreeSet<FileName>,
 }
 
@@ -76,6 +77,11 @@ impl MemoryShelf {
     /// While that is so, the volume's files are listed as ones that the store may not read.
     pub fn set_unreadable(&self, volume: VolumeId, is_unreadable: bool) {
         self.contents().volumes.entry(volume).or_default().is_unreadable = is_unreadable;
+    }
+
+    /// Whether each read of the volume's last file fails.
+    pub fn set_failing_reads(&self, volume: VolumeId, fails_reads: bool) {
+        self.contents().volumes.entry(volume).or_default().fails_reads = fails_reads;
     }
 
     /// Inverts one byte, at `offset` modulo the file's length, and tells nobody.
@@ -225,6 +231,11 @@ impl MemoryDirectory {
             VolumeOp::Open(label) => return Ok(listed(self.open(label))),
             VolumeOp::Label(label) => self.label = label.clone(),
             VolumeOp::Look => return Ok(listed(self.named().collect())),
+            &VolumeOp::Read { file, .. }
+                if self.fails_reads && self.named().last().is_some_and(|it| it.file == file) =>
+            {
+                return Err(ErrorKind::Other.into());
+            }
             &VolumeOp::Read { file, offset, length, .. } => {
                 let bytes = self.files.get(&FileSlot::Named(file)).ok_or(ErrorKind::NotFound)?;
                 let rest = bytes.get(offset as usize..).unwrap_or_default();

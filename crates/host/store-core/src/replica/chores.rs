@@ -13,6 +13,7 @@ use crate::turns::CHORE_PIECE;
 use crate::wake::NextWake;
 use std::collections::BTreeSet;
 use std::time::Duration;
+use tallyguard_layout::block::HEADER_LEN;
 use tallyguard_layout::{FileCheck, FileKind, FileName, Listed, LogScanner, counter_of};
 use tallyguard_protocol::ids::{Digest, Hash};
 
@@ -24,6 +25,7 @@ const LONGEST_PAUSE_WHILE_LINKED: Duration = Duration::from_secs(1);
 #[derive(Debug)]
 pub(super) enum VolumeChore {
     Scan { log: FileName, index: Box<LogIndex>, ahead: Box<LogScanner> },
+    Header(FileName),
     Check { listed: Listed, check: Box<FileCheck>, doubt: Option<Doubt> },
 }
 
@@ -89,6 +91,7 @@ impl Replica {
     pub(super) fn is_in_a_chore(&self, file: FileName) -> bool {
         match &self.chore {
             Some(VolumeChore::Scan { log, .. }) => *log == file,
+            Some(VolumeChore::Header(checkpoint)) => *checkpoint == file,
             Some(VolumeChore::Check { listed, .. }) => listed.file == file,
             None => self.fetches.has(file),
         }
@@ -188,7 +191,9 @@ impl Replica {
     }
 
     fn lacks_of_the_head(&self) -> Vec<FetchTarget> {
-        let head = self.heads.digest().filter(|_| !self.is_whole && self.is_holder());
+        // A peer's log would take the place of one that may have the proof.
+        let may_mend = !self.is_whole && self.is_holder() && !self.may_have_unread_proof();
+        let head = self.heads.digest().filter(|_| may_mend);
         head.map_or(Vec::new(), |head| self.lacks_of(head, FetchTarget::Head(head)))
     }
 
@@ -328,6 +333,11 @@ impl Replica {
 
     fn begin(&mut self, next: NextChore, around: &mut Surroundings) {
         self.chore = Some(match next {
+            NextChore::Scan(file, _) if file.kind == FileKind::Checkpoint => {
+                let op = VolumeOp::Read { file, offset: 0, length: HEADER_LEN, is_cold: false };
+                self.submit(DiskTask::Chore, op, around);
+                VolumeChore::Header(file)
+            }
             NextChore::Scan(log, start) => {
                 let kept = self.files.change(log).expect("it was just seen");
                 let index = kept.index.clone().filter(|_| start == ScanStart::EndOfIndex);
@@ -364,8 +374,9 @@ impl Replica {
         self.submit(DiskTask::Chore, op, around);
     }
 
-    /// A read that failed gives no bytes, like the end of the file.
-    pub(super) fn chore_read(&mut self, bytes: &[u8], around: &mut Surroundings) {
+    /// A read that failed gives none, and ends the chore as the end of the file would.
+    pub(super) fn chore_read(&mut self, read: Option<&[u8]>, around: &mut Surroundings) {
+        let bytes = read.unwrap_or_default();
         let is_full = bytes.len() == CHORE_PIECE.get();
         match &mut self.chore {
             Some(VolumeChore::Scan { log, index, ahead }) => {
@@ -384,13 +395,24 @@ impl Replica {
                     return self.read_for_chore(file, offset, true, around);
                 }
             }
+            Some(VolumeChore::Header(_)) => {}
             None => unreachable!("only a chore reads the disk"),
         }
         match self.end_chore(around) {
             Some(VolumeChore::Scan { log, index, .. }) => {
                 if let Some(index) = self.judge_scan(log, index, around) {
                     self.scanned(log, index);
+                    self.end_reading_of(log, read.is_none());
                 }
+            }
+            Some(VolumeChore::Header(file)) => {
+                let mut scanner = LogScanner::new(self.id, file);
+                _ = scanner.next_record(&mut &*bytes);
+                let is_plausible =
+                    |it: &Digest| !scanner.is_foreign() && counter_of(*it) <= file.counter;
+                self.files.change(file).expect("a chore's file is not swept").start =
+                    scanner.start().filter(is_plausible);
+                self.end_reading_of(file, read.is_none());
             }
             Some(VolumeChore::Check { listed, check, doubt }) => {
                 self.checked(listed, check.finish().is_ok(), doubt, around)
@@ -416,8 +438,14 @@ impl Replica {
         if index.scanner.start().is_some() {
             kept.length = index.length;
         }
-        (kept.index, kept.unread) = (Some(index), None);
-        if self.heads.is_frozen {
+        kept.index = Some(index);
+    }
+
+    fn end_reading_of(&mut self, file: FileName, has_failed: bool) {
+        let kept = self.files.change(file).expect("a chore's file is not swept");
+        kept.unread = None;
+        let has_read_more = std::mem::replace(&mut kept.is_cut_short, has_failed) && !has_failed;
+        if self.heads.is_frozen || has_read_more {
             self.heads.distrust(self.manifests.latest());
         }
     }

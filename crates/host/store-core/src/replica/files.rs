@@ -22,8 +22,12 @@ pub(super) struct KeptFile {
     pub proof: FileProof,
     /// A log's. It is kept as evidence while it is out of date.
     pub index: Option<Box<LogIndex>>,
-    /// Where a log must be read from, before its index may be used.
+    /// What a checkpoint's header holds. One that arrives later proves no more than the head that the store has read.
+    pub start: Option<Digest>,
+    /// Where a log must be read from, before its index may be used. Of a checkpoint, only the header is read.
     pub unread: Option<ScanStart>,
+    /// The disk failed the last such read.
+    pub is_cut_short: bool,
     /// The file still counts while it waits to be hashed again.
     pub doubt: Option<Doubt>,
 }
@@ -51,7 +55,21 @@ pub(super) enum Doubt {
 
 impl KeptFile {
     pub fn new(length: u64, proof: FileProof) -> Self {
-        Self { length, proof, index: None, unread: None, doubt: None }
+        Self {
+            length,
+            proof,
+            index: None,
+            start: None,
+            unread: None,
+            is_cut_short: false,
+            doubt: None,
+        }
+    }
+
+    /// Shows `witness` all that a boot's own disk would.
+    pub fn testify(&self, file: FileName, witness: &mut Witness) {
+        self.index.iter().for_each(|index| index.testify(witness));
+        self.start.into_iter().for_each(|start| witness.note_file(file, start));
     }
 
     pub fn usable_index(&self) -> Option<&LogIndex> {
@@ -84,7 +102,7 @@ impl Holdings {
                 && (standing <= FileStanding::Touched || Bug::StoreBelievesNames.is_planted());
             let proof = if is_hashed { FileProof::Named } else { FileProof::None };
             let is_touched = is_hashed && standing == FileStanding::Touched;
-            let unread = (file.kind == FileKind::Log).then_some(ScanStart::Beginning);
+            let unread = (!file.is_segment()).then_some(ScanStart::Beginning);
             let doubt = is_touched.then_some(Doubt::Suspected);
             (file, KeptFile { unread, doubt, ..KeptFile::new(length, proof) })
         };
@@ -173,8 +191,7 @@ impl Holdings {
 
     pub fn witness(&self) -> Witness {
         let mut witness = Witness::default();
-        let indexes = self.files.values().filter_map(|it| it.index.as_ref());
-        indexes.for_each(|index| index.testify(&mut witness));
+        self.iter().for_each(|(file, kept)| kept.testify(file, &mut witness));
         witness
     }
 

@@ -15,6 +15,8 @@ pub(super) struct LogIndex {
     /// It has been fed the first `length` bytes.
     pub scanner: LogScanner,
     pub length: u64,
+    /// What its header holds, if a scan has found that and no record.
+    lone_start: Option<Digest>,
     /// Only those that are synced.
     records: VecDeque<IndexedRecord>,
     /// Of the last record.
@@ -42,6 +44,7 @@ impl LogIndex {
             log,
             scanner,
             length: 0,
+            lone_start: None,
             records,
             sealed: 0,
             last_write: 0,
@@ -69,8 +72,11 @@ impl LogIndex {
                     self.scanner.clone_from(ahead);
                     self.add(record);
                 }
-                Ok(None) => return true,
-                Err(damage) => {
+                end => {
+                    if self.length == 0 {
+                        self.lone_start = ahead.start().filter(|_| !ahead.is_foreign());
+                    }
+                    let Err(damage) = end else { return true };
                     self.is_broken = damage != Damage::Zeros;
                     return false;
                 }
@@ -122,12 +128,19 @@ impl LogIndex {
         self.records.shrink_to(2 * self.records.len().max(count));
     }
 
+    /// The state that it starts from.
+    pub fn start(&self) -> Option<Digest> {
+        self.scanner.start().or(self.lone_start)
+    }
+
     pub fn testify(&self, witness: &mut Witness) {
         if self.scanner.is_foreign() {
             return;
         }
-        if let Some(start) = self.scanner.start().filter(|it| counter_of(*it) < self.log.counter) {
-            witness.note_file(self.log, start);
+        match self.start().filter(|it| counter_of(*it) < self.log.counter) {
+            Some(start) if self.length == 0 => witness.note_empty_log(self.log, start),
+            Some(start) => witness.note_file(self.log, start),
+            None => {}
         }
         witness.note_write(self.plausible, self.acked);
     }

@@ -33,6 +33,8 @@ pub(super) struct DirectoryLooks {
     /// What the last look found that the store may not do.
     pub is_read_only: bool,
     pub has_unreadable_files: bool,
+    /// One of those is a log or a checkpoint.
+    pub has_unreadable_evidence: bool,
 }
 
 /// Stands for a look that begins after this was made.
@@ -79,7 +81,9 @@ impl DirectoryLooks {
         is_writable: bool,
     ) -> Vec<ShelvedFile> {
         let unreadable = files.extract_if(.., |it| it.standing == FileStanding::Unreadable);
-        (self.has_unreadable_files, self.is_read_only) = (unreadable.count() > 0, !is_writable);
+        let unreadable = Vec::from_iter(unreadable.map(|it| it.file));
+        self.has_unreadable_evidence = unreadable.iter().any(|it| !it.is_segment());
+        (self.has_unreadable_files, self.is_read_only) = (!unreadable.is_empty(), !is_writable);
         files
     }
 }
@@ -126,6 +130,7 @@ impl Replica {
             }
             self.suspect(touched.file);
         }
+        self.seek_unread_proof();
         let found = BTreeMap::from_iter(found.into_iter().map(|it| (it.file, it.length)));
         let is_known = |&file: &FileName| {
             self.files.get(file).is_some() || self.is_writing(file) || self.is_in_a_chore(file)

@@ -444,8 +444,10 @@ impl Replica {
                     self.fail(around);
                 }
             }
-            (DiskTask::Chore, Ok(ShelfReply::Bytes(bytes))) => self.chore_read(&bytes, around),
-            (DiskTask::Chore, _) => self.chore_read(&[], around),
+            (DiskTask::Chore, Ok(ShelfReply::Bytes(bytes))) => {
+                self.chore_read(Some(&bytes), around)
+            }
+            (DiskTask::Chore, _) => self.chore_read(None, around),
             (DiskTask::Fetch(draft), result) => self.fetch_job_ended(draft, result.is_ok(), around),
             (DiskTask::Install(draft), Ok(_)) => self.fetch_job_ended(draft, true, around),
             (DiskTask::Append(file), Ok(_)) => self.appended(file, around),
@@ -523,6 +525,7 @@ impl Replica {
                     Shortfall::Mending
                 })
             }
+            ReplicaStage::Open if self.may_have_unread_proof() => Some(Shortfall::Unusable),
             ReplicaStage::Open => None,
             _ => Some(Shortfall::Mending),
         }

@@ -1,16 +1,19 @@
-//! The logs that prove that the mesh has lost writes. A store shows them to boots, and never lets go of them.
+//! The logs and checkpoints that prove that the mesh has lost writes. A store shows them to boots, and never lets go of them.
 //!
 //! A volume may go on from the older state while this store is away. The head then passes those logs, and they are
 //! dead. So each gets a second name first, which the store removes only with the whole volume.
 
+use super::files::{KeptFile, ScanStart};
 use super::{DiskTask, Replica};
 use crate::surroundings::Surroundings;
 use crate::{LinkNumber, VolumeOp};
 use std::collections::btree_map::{BTreeMap, Entry};
 use tallyguard_copies::{ChangedZones, FromStore};
+use tallyguard_layout::block::HEADER_LEN;
 use tallyguard_layout::{FileName, Listed, Witness, counter_of};
 use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::ids::{Digest, Hash};
+use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::Record;
 
 #[derive(Debug, Default)]
@@ -31,19 +34,41 @@ impl LossProofs {
     }
 }
 
+fn witness_of((file, kept): (FileName, &KeptFile)) -> Witness {
+    let mut witness = Witness::default();
+    kept.testify(file, &mut witness);
+    witness
+}
+
 impl Replica {
+    /// Whether a recovery may have put the head back, while a file that could show it cannot be read. A recovery clears the owner.
+    pub(super) fn may_have_unread_proof(&self) -> bool {
+        self.heads.known.is_some_and(|it| it.owner.is_none())
+            && (self.looks.has_unreadable_evidence || self.files.iter().any(|it| it.1.is_cut_short))
+            && !Bug::UnreadLogProvesNothing.is_planted()
+    }
+
+    /// Tries those reads again.
+    pub(super) fn seek_unread_proof(&mut self) {
+        if !self.may_have_unread_proof() {
+            return;
+        }
+        for file in Vec::from_iter(self.files.iter().filter(|it| it.1.is_cut_short).map(|it| it.0))
+        {
+            let kept = self.files.change(file).expect("it was just seen");
+            kept.unread.get_or_insert(ScanStart::EndOfIndex);
+            self.may_have_chores = true;
+        }
+    }
+
     /// Call it after each reading.
     pub(super) fn find_proofs(&mut self, head: &Record, around: &mut Surroundings) {
-        let indexes = self.files.iter().filter(|_| self.heads.is_frozen);
-        let against = indexes.filter_map(|(file, kept)| {
-            let (index, mut witness) = (kept.index.as_ref()?, Witness::default());
-            index.testify(&mut witness);
-            witness.check(head).err().map(|_| Listed {
-                file,
-                length: index.length,
-                hash: Hash([0; 32]),
-            })
-        });
+        let files = self.files.iter().filter(|_| self.heads.is_frozen);
+        let against =
+            files.filter(|it| witness_of(*it).check(head).is_err()).map(|(file, kept)| {
+                let length = kept.index.as_ref().map_or(0, |it| it.length).max(HEADER_LEN as u64);
+                Listed { file, length, hash: Hash([0; 32]) }
+            });
         let against = Vec::from_iter(against);
         self.proofs.against_the_head = against.last().copied();
         against.into_iter().for_each(|log| self.keep_proof(log.file, around));
@@ -54,10 +79,11 @@ impl Replica {
     pub(super) fn find_passed_proofs(&mut self, around: &mut Surroundings) {
         let logs = || self.files.iter().filter_map(|(file, it)| Some((file, it.index.as_ref()?)));
         let is_skipped = |acked| {
-            let starts = logs().filter_map(|(log, it)| Some((it.scanner.start()?, log)));
+            let starts = logs().filter_map(|(log, it)| Some((it.start()?, log)));
             starts.into_iter().any(|(from, log)| counter_of(from) < acked && acked < log.counter)
         };
-        let passed = logs().filter(|(log, it)| self.is_dead(*log) && is_skipped(it.acked));
+        let passed = (self.files.iter())
+            .filter(|it| self.is_dead(it.0) && is_skipped(witness_of(*it).acked_write()));
         for log in Vec::from_iter(passed.map(|it| it.0)) {
             self.keep_proof(log, around);
         }

@@ -1,12 +1,12 @@
 //! After a recovery, a boot hears out the stores that it does not need.
 //!
 //! One zone's word cannot stop a boot, or a hostile zone could stop them all. But a log that opens with the volume's
-//! key cannot be forged. So the boot waits a little for every store, and fetches the log that a frozen one names.
+//! key cannot be forged. So the boot waits a little for every store, and fetches the log or header that a frozen one names.
 
 use super::boot_files::CheckedFiles;
 use super::links::{GroupLinks, LinkUse, StoreLinkId};
 use super::range::RangeRead;
-use crate::disk::{FileKind, FileName};
+use crate::disk::FileName;
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use tallyguard_layout::Listed;
@@ -29,7 +29,7 @@ pub(super) struct Disputes {
 
 impl Disputes {
     pub fn note(&mut self, store: u8, log: Listed) {
-        if log.file.kind == FileKind::Log {
+        if !log.file.is_segment() {
             self.logs.entry(store).or_insert((log, None));
         }
     }

@@ -54,15 +54,20 @@ impl Findings {
     }
 }
 
-/// Shows `witness` as much of each log's start as opens with the volume's key.
+/// Shows `witness` as much of each file's start as opens with the volume's key.
 pub(super) fn hear_disputes(keys: &Keys, logs: Vec<(FileName, Vec<u8>)>, witness: &mut Witness) {
     for (file, mut bytes) in logs {
-        if let Ok(Some((reader, from))) = Reader::open(keys, file, &bytes) {
-            witness.note_file(file, from);
-            bytes.drain(..reader.position() as usize);
-            let mut cursor = Cursor::new(file, reader);
-            cursor.feed(bytes);
-            cursor.show_records_to(witness);
+        let Ok(Some((reader, from))) = Reader::open(keys, file, &bytes) else { continue };
+        match file.kind {
+            FileKind::Log if bytes.len() == HEADER_LEN => witness.note_empty_log(file, from),
+            FileKind::Log => {
+                witness.note_file(file, from);
+                bytes.drain(..reader.position() as usize);
+                let mut cursor = Cursor::new(file, reader);
+                cursor.feed(bytes);
+                cursor.show_records_to(witness);
+            }
+            _ => witness.note_file(file, from),
         }
     }
 }

@@ -3,8 +3,11 @@
 use super::groups::holds_on_six;
 use super::*;
 use crate::copies::world::signed_for;
+use tallyguard_layout::block::HEADER_LEN;
+use tallyguard_protocol::ids::VolumeId;
 use tallyguard_protocol::record::Record;
 use tallyguard_protocol::store_settings::HostBriefing;
+use tallyguard_store_core::MemoryShelf;
 
 impl CopiesWorld {
     /// Each store is left with only its disk to go by.
@@ -56,6 +59,92 @@ fn nor_does_a_sleeping_owner_carry_on_beside_one_zones_proof() {
         world.recover(old);
         world.run_for(ms(15_000))?;
         world.owner().map_or(Ok(()), |_| Err("it has claimed again".into()))
+    });
+}
+
+/// Of all that proved the last ack, those homes keep only the header of the next launch's log, as a seed may have.
+fn lose_an_ack_that_a_header_proves(
+    world: &mut CopiesWorld,
+    (homes, name): (usize, fn(FileName) -> FileName),
+) -> Checked {
+    world.plan.options.checkpoint_after = 1 << 30;
+    let (first, volume) = (world.write_alone(0)?, world.volume.id());
+    let old = world.mesh.record;
+    world.write(first)?;
+    world.kill(first);
+    world.await_three_copies()?;
+    let files = world.stores.shelf(world.homes()[0]).read_files(volume);
+    let second = world.boot(0)?;
+    world.write(second)?;
+    world.kill(second);
+    world.await_three_copies()?;
+    let (log, bytes) =
+        world.stores.shelf(world.homes()[0]).read_files(volume).pop().ok_or("no log")?;
+    world.expects_an_alarm = true;
+    for (at, home) in world.homes().into_iter().enumerate() {
+        let header = (at < homes).then(|| (name(log), bytes[..HEADER_LEN].to_vec()));
+        world.stop_store(home, world.now + ms(10));
+        world.stores.shelf(home).replace_files(volume, files.iter().cloned().chain(header));
+    }
+    world.recover(old);
+    world.restart_stores()?;
+    world.expect_refusal(1, Code::MeshBehind)?;
+    match world.stores.shelf(world.homes()[0]).proofs(volume) {
+        kept if kept == [name(log)] => Ok(()),
+        kept => Err(format!("the store keeps {kept:?} as its proof")),
+    }
+}
+
+#[test]
+fn a_log_with_only_a_header_proves_a_loss_even_in_one_zone() {
+    holds(|world| lose_an_ack_that_a_header_proves(world, (1, |log| log)));
+}
+
+/// It does not open under that name, so it takes the word of two zones.
+#[test]
+fn so_does_the_header_of_a_checkpoint() {
+    fn name(log: FileName) -> FileName {
+        FileName { counter: log.counter - 1, kind: FileKind::Checkpoint }
+    }
+    holds(|world| lose_an_ack_that_a_header_proves(world, (2, name)));
+}
+
+/// The store with the proof cannot read it for a while, and another zone is away.
+fn hide_the_proof(
+    world: &mut CopiesWorld,
+    is_in_a_later_log: bool,
+    hide: fn(&MemoryShelf, VolumeId, bool),
+) -> Checked {
+    world.plan.options.checkpoint_after = 1 << 30;
+    let (mut owner, volume) = (world.write_alone(0)?, world.volume.id());
+    let old = world.mesh.record;
+    if is_in_a_later_log {
+        world.kill(owner);
+        owner = world.boot(0)?;
+    }
+    world.leave_writes_in_one_zone(owner, 3)?;
+    let [blind, away, _] = world.homes();
+    hide(world.stores.shelf(blind), volume, true);
+    world.recover(old);
+    world.restart_stores()?;
+    world.stop_store(away, world.now + ms(30_000));
+    world.expect_refusal(blind, Code::Unavailable)?;
+    hide(world.stores.shelf(blind), volume, false);
+    world.run_for(ms(31_000))?;
+    world.expect_refusal(blind, Code::MeshBehind)
+}
+
+#[test]
+fn a_store_that_may_not_open_its_log_vouches_for_no_recovered_head() {
+    holds_only_without(Bug::UnreadLogProvesNothing, "ended None", |world| {
+        hide_the_proof(world, false, MemoryShelf::set_unreadable)
+    });
+}
+
+#[test]
+fn nor_does_one_whose_disk_fails_to_read_it() {
+    holds_only_without(Bug::UnreadLogProvesNothing, "ended None", |world| {
+        hide_the_proof(world, true, MemoryShelf::set_failing_reads)
     });
 }
 
