@@ -6,6 +6,7 @@ mod cells;
 mod confinement;
 mod containers;
 mod copies;
+mod cut_files;
 mod dashboard;
 mod dev;
 mod diagnoses;

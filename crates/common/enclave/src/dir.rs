@@ -260,14 +260,23 @@ impl Dir {
         }
     }
 
-    /// Cuts `name` down to `length`, if it is still the file `id` and is longer.
+    /// Cuts `name` down to `length`, if it is still the file `id` and is longer. It syncs that, as [`Self::sync_cut`] does.
     pub fn shorten(&self, name: &str, id: FileId, length: u64) -> io::Result<()> {
         let file = rustix::fs::openat(self, plain(name)?, WARY | OFlags::WRONLY, Mode::empty())?;
         let (found, found_length) = look_up(&file, Path::new(""))?;
         if found == id && found_length > length {
-            rustix::fs::ftruncate(file, length)?;
+            rustix::fs::ftruncate(&file, length)?;
+            rustix::fs::fdatasync(file)?;
         }
         Ok(())
+    }
+
+    /// Call it after cutting a file that is needed. With no journal, another file's sync can write the new length
+    /// without the rest of the change, and a repair after a power cut then clears bytes that were synced.
+    ///
+    /// It opens the file afresh, so that the writer's own next sync still hears of any failed write.
+    pub fn sync_cut(&self, name: &str) -> io::Result<()> {
+        self.open(name)?.sync_data()
     }
 
     /// The names in the directory, sorted. Those that are not UTF-8 are not ours, and are left out.

@@ -48,6 +48,14 @@ impl SmallDisk {
         Self::hold(at, "-m", script, "of a power cut: it needs root and mkfs.ext4")
     }
 
+    /// An image that is there already is first repaired, as at a start.
+    pub fn with_no_journal(at: &Path) -> Option<Self> {
+        let script = r#"if [ -e "$0.image" ]; then e2fsck -fy "$0.image" >&2
+            else mkfs.ext4 -q -b 4096 -O ^has_journal "$0.image" 32M >&2; fi
+            mount -o loop "$0.image" "$0""#;
+        Self::hold(at, "-m", script, "of a power cut: it needs root and mkfs.ext4")
+    }
+
     /// An ext4 that serves even direct reads from the cache.
     pub fn with_journalled_data(at: &Path) -> Option<Self> {
         let script = r#"truncate -s 32M "$0.image" && mkfs.ext4 -q "$0.image" &&

@@ -99,7 +99,7 @@ impl FileWriter {
                 write_blocks_in_place(file);
             }
             // A call that fails may have taken all the room that there was.
-            allocate(file, start, end).inspect_err(|_| drop(appends.cut(file, start)))?;
+            allocate(file, start, end).inspect_err(|_| drop(self.own.cut(appends, start)))?;
             appends.reserved = appends.reserved.max(end);
             Ok(())
         })
@@ -112,13 +112,13 @@ impl FileWriter {
     /// The operating system's. `InvalidInput`, with nothing cut off, if the last advance that covered new
     /// bytes of this file did not [include](super::Draft::include) it. That state may need them.
     pub fn take_back(&self) -> io::Result<()> {
-        self.change(|file, appends| {
+        self.change(|_, appends| {
             if appends.was_fixed_unasked {
                 let why = "a state that did not include the log has since been saved, and may need its bytes";
                 return Err(io::Error::new(ErrorKind::InvalidInput, why));
             }
             if appends.has_new_bytes() {
-                appends.cut(file, appends.fixed.length())?;
+                self.own.cut(appends, appends.fixed.length())?;
                 appends.written = appends.fixed.clone();
                 appends.take_backs += 1;
             }
@@ -151,7 +151,7 @@ impl Write for &FileWriter {
         self.change(|file, appends| {
             let end = appends.written.length();
             // If the cut fails too, the next sync finds the file too long.
-            file.write_all_at(bytes, end).inspect_err(|_| drop(appends.cut(file, end)))?;
+            file.write_all_at(bytes, end).inspect_err(|_| drop(self.own.cut(appends, end)))?;
             appends.written.add(bytes);
             Ok(())
         })?;
@@ -177,11 +177,6 @@ impl Appends {
     fn has_new_bytes(&self) -> bool {
         self.written.length() > self.fixed.length()
     }
-
-    /// A cut frees the reserved room, which another file may then take first.
-    fn cut(&self, file: &File, length: u64) -> io::Result<()> {
-        file.set_len(length).map(|()| drop(allocate(file, length, self.reserved)))
-    }
 }
 
 fn allocate(file: &File, start: u64, end: u64) -> io::Result<()> {
@@ -192,6 +187,17 @@ fn allocate(file: &File, start: u64, end: u64) -> io::Result<()> {
 }
 
 impl OwnFile {
+    /// A cut frees the reserved room, which another file may then take first.
+    fn cut(&self, appends: &Appends, length: u64) -> io::Result<()> {
+        self.file.set_len(length)?;
+        _ = allocate(&self.file, length, appends.reserved);
+        if appends.fixed.length() > 0 {
+            // The cut is made, and the next draft's sync reports a disk that has failed.
+            _ = self.at.dir.sync_cut(&self.name);
+        }
+        Ok(())
+    }
+
     pub fn create(at: &VolumeDir, key: FileKey, name: &str) -> io::Result<Arc<Self>> {
         let file = at.dir.create(name)?;
         hold_as_maker(&file);

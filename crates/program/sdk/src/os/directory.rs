@@ -519,6 +519,10 @@ impl Directory {
         // It also leaves out root's blocks and what XFS has set aside, so only a write can tell.
         if !has_room {
             self.change(log.name, || log.pad(end, kept).map(|fits| has_room = fits))?;
+            if !has_room {
+                // The zeros have been cut off again, and no record may follow.
+                _ = self.dir.sync_cut(&log.name.to_string());
+            }
         }
         Ok(!has_room)
     }
@@ -557,6 +561,7 @@ impl Directory {
     /// Gives up the room that a log has taken ahead of its data. The next check finds whatever made it fail.
     fn release(&self, log: &mut Growing) {
         if log.holds_room() && self.change(log.name, || log.release()).is_ok() {
+            _ = self.dir.sync_cut(&log.name.to_string());
             self.room.note_release();
         }
     }

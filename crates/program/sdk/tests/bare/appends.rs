@@ -29,6 +29,20 @@ fn short_records_may_follow_a_long_one_that_was_taken_back() {
 }
 
 #[test]
+fn a_busy_log_proves_each_ack_but_the_last() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    let (mut acked, log) = start_log(&owner, b"first");
+    for _ in 0..3 {
+        let next = stage_append(&owner, &log, b"next").unwrap();
+        let (proofs, _) = crate::site::proofs_and_files(&site.dir("disk"));
+        assert_eq!(proofs.len(), 1);
+        assert!(proofs[0].to_str().unwrap().contains(&format!("acked-{acked:016x}")));
+        acked = next.advance().unwrap();
+    }
+}
+
+#[test]
 fn nothing_that_an_advance_covers_is_taken_back_even_before_its_ack() {
     let site = Site::new();
     let (owner, _) = site.open("disk").unwrap();

@@ -393,8 +393,23 @@ impl StateFiles {
 
     /// If that fails, it is called again after another idle second, and at the close.
     pub fn prove_ack(&self, acked: u64) {
+        self.prove_ack_around(acked, || ());
+    }
+
+    /// A journal commits the proof's name along with whatever is synced `meanwhile`, which makes its own sync short.
+    fn prove_ack_around<T>(&self, acked: u64, meanwhile: impl FnOnce() -> T) -> T {
+        let named = lock(&self.proofs).name(&self.at.dir, acked);
+        let result = meanwhile();
+        match named.transpose().map(|names| names?.sync()) {
+            Some(Ok(())) => lock(&self.proofs).note_synced(&self.at.dir, acked),
+            Some(Err(error)) => self.owe_a_proof(acked, &error),
+            None => {}
+        }
+        result
+    }
+
+    fn owe_a_proof(&self, acked: u64, error: &io::Error) {
         let mut proofs = lock(&self.proofs);
-        let Err(error) = proofs.write(&self.at.dir, acked) else { return };
         if !std::mem::replace(&mut proofs.is_failing, true) {
             tell_host(format_args!("cannot yet leave proof of the ack of write {acked}: {error}"));
         }

@@ -72,7 +72,10 @@ impl StateFiles {
         acked: u64,
     ) -> io::Result<Vec<SyncedFile>> {
         self.sync_with(|| {
-            let durable: Vec<_> = files.iter().map(|it| it.sync()).collect::<io::Result<_>>()?;
+            let sync_files = || files.iter().map(|it| it.sync()).collect::<io::Result<Vec<_>>>();
+            // Each new file's name proves that ack already.
+            let durable =
+                self.prove_ack_around(if has_new_names { 0 } else { acked }, sync_files)?;
             self.sync_names(has_new_names, acked)?;
             if files.is_empty() {
                 return Ok(Vec::new());
