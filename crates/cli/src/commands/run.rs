@@ -3,6 +3,7 @@ use super::run_copies;
 use crate::args::{CopiesArg, MachineArg, MeshArg, PlatformArg, seconds};
 use crate::dev_proxy::{DevMount, DevProxy};
 use crate::dev_time;
+use crate::errands;
 use crate::failure::{self, Exit, Failure};
 use crate::kept_images;
 use crate::launch_warnings;
@@ -180,8 +181,11 @@ fn launch(args: &Args, mounted: Option<DevMount>) -> Result<(LaunchHelpers, Sign
     let launcher = launcher.with(&Vec::from_iter(stores))?;
     let path = args.disk.as_deref().or(feed.as_ref().map(AddressFeed::path));
     let path = path.expect("a volume has a disk or copies");
-    let disk = if args.verify || feed.is_some() { Dir::at(path) } else { Dir::create_at(path) }
-        .with_context(|| format!("cannot use {path:?} as a disk"))?;
+    let cannot_use = || format!("cannot use {path:?} as a disk");
+    if !args.verify && feed.is_none() {
+        errands::disk::make(path, args.timeout).with_context(cannot_use)?;
+    }
+    let disk = Dir::at(path).with_context(cannot_use)?;
     let opened = PathBuf::from(format!("/proc/self/fd/{}", disk.as_fd().as_raw_fd()));
     let (stdin, stdout, stderr) = (io::stdin(), io::stdout(), io::stderr());
     let attach = |it: &DevMount| it.attach(&mesh.path, manifest.unverified(), args.timeout);

@@ -1,5 +1,6 @@
 //! Work that a command gives to another process of this binary, since it may outlast the command.
 
+pub mod disk;
 pub mod end_file;
 pub mod hook;
 mod hook_output;
@@ -14,6 +15,7 @@ pub fn run() -> Option<ExitCode> {
         [errand, dir, name] if errand == end_file::ERRAND => {
             Some(end_file::store_input(dir.as_ref(), name.to_str()?))
         }
+        [errand, path] if errand == disk::ERRAND => Some(disk::make_now(path.as_ref())),
         _ => None,
     }
 }

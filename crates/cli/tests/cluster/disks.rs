@@ -287,16 +287,16 @@ fn a_file_in_doubt_needs_no_room_for_its_holes() {
 }
 
 #[test]
-#[should_panic = "no end of the launch was seen"]
-fn known_issue_a_launch_on_a_frozen_disk_ends_at_its_timeout() {
+fn a_launch_on_a_frozen_disk_ends_at_its_timeout() {
     let mesh = Dev::start(&["--nodes=3"]);
-    let disk = SmallDisk::with_a_cache(&mesh.scratch("frozen"))
-        .expect("no end of the launch was seen, since the test was skipped");
+    let Some(disk) = SmallDisk::with_a_cache(&mesh.scratch("frozen")) else { return };
     let hung = disk.hang();
-    let launch =
+    let mut launch =
         Process::spawn(mesh.run_command("kv", "v", &disk.path.join("v")).arg("--timeout=1"));
     let has_ended = comes_soon(|| !is_alive(launch.pid()));
     // Nothing can kill it before this.
     drop(hung);
     assert!(has_ended, "no end of the launch was seen");
+    let answer = launch.read_line().unwrap();
+    assert!(answer.contains("unavailable") && answer.contains("disk has stalled"), "{answer}");
 }
