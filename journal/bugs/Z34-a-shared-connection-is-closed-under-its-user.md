@@ -1,6 +1,6 @@
 # A pool's one shared connection is closed under its user
 
-Status: open
+Status: fixed
 
 Found by: a tester of release 0.7.
 
@@ -9,6 +9,9 @@ at its next statement or commit. If `creator` always gives the same connection, 
 
 **Cause.** The pool replaces a connection whose settings have changed. This pool has only the one, and lends it to all at once.
 
-**What to do.** Use the default pool, or make the setting in a `connect` listener.
+**Fix.** The pool's entry keeps its users, and is replaced only once all of them have left. A `creator` that always gives the same connection still cannot replace it, so the user
+after a changed setting gets an error, and not that setting.
 
-**Expected to fail.** `known_issue_a_static_pool_closes_no_connection_that_is_in_use`.
+**Test.** `test_a_static_pool_replaces_its_connection_only_once_all_have_left_it`.
+
+**Cost.** Those who share the connection at one time share its settings, as on `sqlite3`.

@@ -1,6 +1,6 @@
 # A session with `binds` refuses settings that it could keep
 
-Status: open
+Status: fixed
 
 Found by: a tester of release 0.7.
 
@@ -8,6 +8,8 @@ Found by: a tester of release 0.7.
 
 **Cause.** The dialect compares a session's connection only with its `bind`, and lifts the rule only when the pool gets the connection back.
 
-**What to do.** Make the setting before the session first uses the connection.
+**Fix.** It asks the session's transaction whether that will close the connection. That covers `binds` and `get_bind` alike.
 
-**Expected to fail.** `known_issue_a_session_that_binds_a_connection_takes_a_setting`.
+**Test.** `test_a_session_takes_a_setting_only_on_a_connection_that_it_binds`.
+
+**Cost.** The dialect reads one private field of SQLAlchemy's.

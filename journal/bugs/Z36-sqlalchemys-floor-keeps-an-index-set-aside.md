@@ -1,6 +1,6 @@
 # SQLAlchemy's `floor` keeps a sound index set aside
 
-Status: open
+Status: fixed
 
 Found by: a tester of release 0.7.
 
@@ -8,6 +8,8 @@ Found by: a tester of release 0.7.
 
 **Cause.** SQLAlchemy replaces `floor` with Python's, which raises on `None`, so the index cannot be checked. On `sqlite3` only a write of such a row fails.
 
-**What to do.** Define a `floor` that takes `None` in a `connect` listener, or drop the index.
+**Fix.** The dialect defines a `floor` that gives the same integers as SQLAlchemy's, and raises for no value.
 
-**Expected to fail.** `known_issue_a_table_with_an_index_on_floor_and_a_null_takes_a_row`.
+**Test.** `test_a_table_with_an_index_on_floor_takes_a_row_whatever_it_holds`.
+
+**Cost.** `floor` of a null or a word is null, as in SQLite, where SQLAlchemy on `sqlite3` raises.

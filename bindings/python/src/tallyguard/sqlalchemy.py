@@ -3,10 +3,11 @@
 engine = sqlalchemy.create_engine("sqlite+tallyguard:///site", connect_args={"volume": volume})
 """
 
+import math
 from collections.abc import Callable
 from functools import wraps
 from typing import Any, TypeVar, cast
-from weakref import WeakKeyDictionary
+from weakref import WeakKeyDictionary, WeakSet
 
 from sqlalchemy import URL, Connection, Engine, Pool, QueuePool, Transaction, event
 from sqlalchemy.dialects import registry
@@ -15,7 +16,7 @@ from sqlalchemy.dialects.sqlite.pysqlite import SQLiteDialect_pysqlite
 from sqlalchemy.engine import ExceptionContext
 from sqlalchemy.exc import ArgumentError, DBAPIError, DisconnectionError, InvalidRequestError
 from sqlalchemy.orm import Session, SessionTransaction, sessionmaker
-from sqlalchemy.pool import ConnectionPoolEntry
+from sqlalchemy.pool import ConnectionPoolEntry, PoolProxiedConnection
 
 from . import sql
 from ._errors import after_a_write, put_in_doubt
@@ -27,7 +28,7 @@ Result = TypeVar("Result")
 
 _closures: WeakKeyDictionary[Connection, sql.Connection] = WeakKeyDictionary()
 """The `tx` of each connection that `transact` has made. Nobody else gets such a connection."""
-_WAS_HANDED_OUT = "tallyguard.was_handed_out"
+_USERS = "tallyguard.users"
 """A key of the pool's `info`, which it clears for each new connection."""
 
 
@@ -43,6 +44,15 @@ def _refuse_autocommit(autocommit: object) -> None:
             ' place of True, use isolation_level="AUTOCOMMIT". With False, also leave out any'
             " isolation_level=None, under which each statement would commit"
         )
+
+
+def _floor(value: Any) -> object:
+    """SQLAlchemy's raises where SQLite's does not, so no index on it could be checked."""
+    try:
+        number = float(value) if isinstance(value, str) else value
+        return math.floor(number) if abs(number) < 2**63 else number
+    except (TypeError, ValueError):
+        return None
 
 
 class _Context(SQLiteExecutionContext):
@@ -75,6 +85,15 @@ class Dialect(SQLiteDialect_pysqlite):
             db = cast(sql.Connection, super().connect(*arguments, **options))
         db._restrict_settings(everywhere=False)
         return db
+
+    def on_connect(self) -> Callable[[Any], None]:
+        define_functions = super().on_connect()
+
+        def set_up(db: Any) -> None:
+            define_functions(db)
+            db.create_function("floor", 1, _floor, deterministic=True)
+
+        return set_up
 
     def set_isolation_level(self, db: Any, level: Any) -> None:
         # SQLAlchemy's would set `read_uncommitted` too, which does nothing here, and can fail.
@@ -144,19 +163,24 @@ _put_failures_in_doubt(Connection, "_handle_dbapi_exception")
 
 
 @event.listens_for(Pool, "checkout")
-def _hand_out(db: Any, entry: ConnectionPoolEntry, _: object) -> None:
-    """Each user starts with the settings that the `connect` listeners have made."""
+def _hand_out(db: Any, entry: ConnectionPoolEntry, user: PoolProxiedConnection) -> None:
+    """Each user starts with the settings that the `connect` listeners have made.
+
+    A `StaticPool` lends one connection to several at once, who then share all of it.
+    """
     if isinstance(db, sql.Connection):
-        if db._take_settings_change() and _WAS_HANDED_OUT in entry.info:
+        is_shared = any(other.is_valid for other in entry.info.get(_USERS, ()))
+        if not is_shared and db._take_settings_change() and _USERS in entry.info:
             raise DisconnectionError("its last user changed a setting")
-        entry.info[_WAS_HANDED_OUT] = True
+        entry.info.setdefault(_USERS, WeakSet()).add(user)
         db._restrict_settings(everywhere=False)
 
 
 @event.listens_for(Session, "after_begin")
-def _lend_to_session(session: Session, _: SessionTransaction, connection: Connection) -> None:
+def _lend_to_session(_: Session, begun: SessionTransaction, connection: Connection) -> None:
     """A session takes a connection for each transaction, so a setting would end at its commit."""
-    if isinstance(connection.dialect, Dialect) and connection is not session.bind:
+    # Only the transaction knows whether it has taken the connection from an engine.
+    if isinstance(connection.dialect, Dialect) and begun._connections[connection][3]:
         _unpooled(connection.connection)._restrict_settings(everywhere=True)
 
 
