@@ -6,29 +6,94 @@ use crate::lent::LentEntries;
 use crate::limits;
 use crate::store::Store;
 use crate::wiped::Wiped;
-use std::collections::{BTreeMap, btree_map};
+use std::borrow::Borrow;
+use std::cmp::Ordering;
+use std::collections::{BTreeSet, btree_set};
 use std::ops::Bound;
+
+/// In a packed change's first two bytes, beside the length of its key.
+const DELETES: u16 = 1 << 15;
 
 /// The last write to each key.
 #[derive(Default)]
 pub(crate) struct Changes {
-    writes: BTreeMap<Vec<u8>, Option<Wiped>>,
+    writes: BTreeSet<HeldChange>,
     /// One was over a limit.
     pub has_refusal: bool,
     /// They delete data, though the values may keep their lengths.
     pub erases: bool,
 }
 
+/// It compares by its key. A transaction may have millions, so each takes one block and a short slot. No value lies
+/// in the slot, since the tree would leave copies of it unwiped.
+enum HeldChange {
+    /// The key's length, the key and the value.
+    Packed(Box<[u8]>),
+    /// A value that was handed over, and is not copied.
+    Owned(Box<(Vec<u8>, Wiped)>),
+}
+
+impl HeldChange {
+    fn pack(KeyChange { key, value }: KeyChange) -> Self {
+        let start = key.len() as u16 | if value.is_none() { DELETES } else { 0 };
+        Self::Packed([&start.to_le_bytes(), key, value.unwrap_or_default()].concat().into())
+    }
+
+    fn get(&self) -> KeyChange<'_> {
+        match self {
+            Self::Packed(bytes) => {
+                let start = u16::from_le_bytes([bytes[0], bytes[1]]);
+                let (key, value) = bytes[2..].split_at((start & !DELETES).into());
+                KeyChange { key, value: (start & DELETES == 0).then_some(value) }
+            }
+            Self::Owned(pair) => KeyChange { key: &pair.0, value: Some(&pair.1) },
+        }
+    }
+}
+
+impl Drop for HeldChange {
+    fn drop(&mut self) {
+        if let Self::Packed(bytes) = self {
+            drop(Wiped(std::mem::take(bytes).into()));
+        }
+    }
+}
+
+impl Borrow<[u8]> for HeldChange {
+    fn borrow(&self) -> &[u8] {
+        self.get().key
+    }
+}
+
+impl Ord for HeldChange {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.get().key.cmp(other.get().key)
+    }
+}
+
+impl PartialOrd for HeldChange {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for HeldChange {
+    fn eq(&self, other: &Self) -> bool {
+        self.get().key == other.get().key
+    }
+}
+
+impl Eq for HeldChange {}
+
 /// In the order of their keys.
 #[derive(Clone)]
-pub(crate) struct ChangesFrom<'a>(btree_map::Range<'a, Vec<u8>, Option<Wiped>>);
+pub(crate) struct ChangesFrom<'a>(btree_set::Range<'a, HeldChange>);
 
 impl<'a> Iterator for ChangesFrom<'a> {
     type Item = KeyChange<'a>;
 
     fn next(&mut self) -> Option<KeyChange<'a>> {
-        let (key, value) = self.0.next()?;
-        Some(KeyChange { key, value: value.as_ref().map(|value| &value[..]) })
+        self.0.next().map(HeldChange::get)
     }
 }
 
@@ -43,19 +108,17 @@ impl Changes {
 
     /// Each value is freed as soon as the store has it, so that the next can use its memory.
     pub fn apply_to(self, store: &mut Store) {
-        for (key, value) in self.writes {
-            store.apply(KeyChange { key: &key, value: value.as_ref().map(|it| &it[..]) });
-        }
+        self.writes.into_iter().for_each(|change| store.apply(change.get()));
     }
 
     /// None if `key` was not written, and `Some(None)` if it was deleted.
     pub fn get(&self, key: &[u8]) -> Option<Option<&[u8]>> {
-        self.writes.get(key).map(|value| value.as_ref().map(|it| &it[..]))
+        self.writes.get(key).map(|change| change.get().value)
     }
 
     pub fn set(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), Error> {
         limits::check_entry(key, value).inspect_err(|_| self.has_refusal = true)?;
-        self.writes.insert(key.to_vec(), value.map(|value| Wiped(value.to_vec())));
+        self.writes.replace(HeldChange::pack(KeyChange { key, value }));
         Ok(())
     }
 
@@ -72,7 +135,7 @@ impl Changes {
 
     pub fn put_owned(&mut self, key: &[u8], value: Wiped) -> Result<(), Error> {
         limits::check_entry(key, Some(&value))?;
-        self.writes.insert(key.to_vec(), Some(value));
+        self.writes.replace(HeldChange::Owned(Box::new((key.to_vec(), value))));
         Ok(())
     }
 }
