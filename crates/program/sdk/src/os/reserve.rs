@@ -201,7 +201,8 @@ impl ReserveFile {
                 return Ok(room.min(free().saturating_add(held)).max(held));
             }
         }
-        let kept = self.resize(dir, wanted, free())?;
+        let (held_first, free_first) = (held_in(dir), free());
+        let kept = self.resize(dir, wanted, free_first)?;
         let room = free().saturating_add(kept);
         let probes = kept >= wanted && (quota.is_some() || looks_for_one);
         let aim =
@@ -219,7 +220,8 @@ impl ReserveFile {
                 }
                 found => found,
             },
-            false => (kept, free()),
+            // A removal may have freed room since the try, which then met a full disk and no quota.
+            false => (kept, free().min(free_first.saturating_add(held_first).saturating_sub(kept))),
         };
         let is_hidden = held < aim && free_beside > LEAST_HIDDEN_STEPS * step_for(aim);
         let sealed = is_hidden.then(|| sealed_bytes(dir)).transpose()?;
@@ -381,4 +383,20 @@ fn shrink(dir: &Dir, length: u64) -> io::Result<u64> {
 
 fn cut(file: &File, length: u64) -> io::Result<u64> {
     file.set_len(length).map(|()| length)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn room_that_is_freed_during_a_question_is_no_sign_of_a_quota() {
+        let scratch = tempfile::tempdir().unwrap();
+        let (dir, reserve) = (Dir::at(scratch.path()).unwrap(), ReserveFile::default());
+        reserve.want(2 << 20);
+        let freed = std::cell::Cell::new(0);
+        let free = || freed.replace(19 << 20);
+        reserve.room(&dir, free, None);
+        assert!(reserve.room(&dir, free, None) >= 19 << 20);
+    }
 }
