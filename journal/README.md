@@ -32,6 +32,8 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [One gate above SQLite](sql-engine.md) | How can no SQL call report an unsaved write, whatever the program does? |
 | | [Fast reads](fast-reads.md) | What kept a large volume at an eighth of plain SQLite's rate of reads? |
 | | [SQL on a large volume](large-sql.md) | How does a transaction of any size commit, and a cursor stream? |
+| | [SQL that waits](sql-that-waits.md) | How does SQL learn of a full backlog or disk, and what makes a load quick on slow syncs? |
+| | [Late reads](late-reads.md) | Who keeps track of a read that is still on the disk? |
 | | [Databases from another SQLite](other-sqlite-versions.md) | How is an index mended that no transaction could rebuild, and what else differs between versions? |
 | | [Setting another SQLite's indexes aside](setting-indexes-aside.md) | How is every statement kept off an unchecked index, and how is one rebuilt that no transaction could overwrite? |
 | | [SQLite on a volume](sealed-sqlite.md) | How does a database lie in a volume, and what makes a bulk load fast? |

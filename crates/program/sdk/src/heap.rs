@@ -3,11 +3,14 @@
 use crate::wiped::Wiped;
 use rustix::mm::{Advice, madvise};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 /// For less, faulting the pages in again would cost more than they are worth.
 const LEAST_RELEASED_BYTES: usize = 128 << 10;
 /// A multiple of every page size.
 const PAGE_BYTES: usize = 64 << 10;
+/// The heaps' free pages go back each time that so much temporary data has passed through them.
+const CHURN_BYTES: usize = 32 << 20;
 
 /// A block that the cache has let go. If it is large and has no reader, its pages go back as it is dropped.
 ///
@@ -27,6 +30,16 @@ impl Drop for EvictedBlock {
             _ = unsafe { madvise(pages.as_mut_ptr().cast(), pages.len(), Advice::LinuxDontNeed) };
             bytes.clear();
         }
+    }
+}
+
+/// For the SQLite adapter's temporary data. Each connection's thread has a heap of its own, which would stay as
+/// large as it has ever been.
+#[doc(hidden)]
+pub fn note_heap_churn(bytes: usize) {
+    static PASSED: AtomicUsize = AtomicUsize::new(0);
+    if PASSED.fetch_add(bytes, Relaxed) % CHURN_BYTES + bytes >= CHURN_BYTES {
+        release_free_pages();
     }
 }
 

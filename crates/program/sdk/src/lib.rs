@@ -87,6 +87,8 @@ pub use driver::{Completion, Disk, Inbox, Link};
 pub use ending::Ending;
 pub use error::{Code, Error, IoFailure, Refusal, Stall};
 pub use fingerprint::Fingerprint;
+#[doc(hidden)]
+pub use heap::note_heap_churn;
 pub use instance::{Booted, StandbyState};
 pub use key_cursor::KeyCursor;
 pub use key_range::KeyRange;

@@ -47,7 +47,7 @@ impl ReservedWrite {
         mut self,
         volume: &Volume,
         backlog: BacklogRule,
-        may_wait: impl Fn() -> bool,
+        may_wait: impl Fn(Stall) -> bool,
         mut when_taken: impl FnMut(),
     ) -> Result<Pending<()>, Error> {
         let (driver, mut wait) = (&volume.driver, None);
@@ -71,7 +71,7 @@ impl ReservedWrite {
             if stall == Stall::MakingRoom {
                 wait.note_progress(driver.lock()?.instance.disk_operations());
             }
-            if !may_wait() || wait.is_over(driver.timeout) {
+            if !may_wait(stall) || wait.is_over(driver.timeout) {
                 return Err(refusal);
             }
             wait.pause();

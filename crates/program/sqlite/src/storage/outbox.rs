@@ -25,7 +25,7 @@ const BESIDE_THE_OLD_PAGES: &str = "deletion is too large for the room on the di
     time: with its new pages beside the old ones, the volume";
 
 pub type Ack = Pending<()>;
-/// It runs again and again while the volume turns a write away.
+/// It runs again and again while a write waits for merges.
 pub type WhileWaiting<'a> = &'a dyn Fn();
 
 /// One write to the volume.
@@ -97,7 +97,7 @@ impl Outbox {
 
     fn note_wait(&mut self, waited: Duration) {
         let (blocks, timeout) = (self.piece_blocks(), self.volume.timeout());
-        if waited > timeout / LONG_SHARE {
+        if waited > timeout / LONG_SHARE || waited < TICK / 10 {
             self.slow_blocks = Some(blocks / 2).filter(|it| *it > BLOCKS_A_PIECE);
         } else if waited > TICK && waited < timeout / QUICK_SHARE {
             self.slow_blocks = Some((2 * blocks).min(MOST_PIECES_TOGETHER * BLOCKS_A_PIECE));
@@ -106,20 +106,21 @@ impl Outbox {
 
     /// Waits until a write of this size fits beside those in flight.
     pub fn wait_for_room(&mut self, bytes: usize) -> Result<(), Error> {
+        let mut began = None;
         while !self.in_flight.is_empty()
             && (self.in_flight.len() >= MOST_IN_FLIGHT
                 || bytes > 0 && self.volume.backlog_bytes()? + bytes > MOST_BACKLOG)
         {
             self.patience.expiry().map_or(Ok(()), Err)?;
             let (oldest, _) = self.in_flight.pop_front().expect("it is not empty");
-            let began = Instant::now();
+            began.get_or_insert_with(Instant::now);
             // This write is no commit, so nothing that a caller can see is in doubt.
             oldest.wait().map_err(|error| match error {
                 Error::InDoubt(cause) => self.after_waiting(*cause),
                 other => self.after_waiting(other),
             })?;
-            self.note_wait(began.elapsed());
         }
+        began.into_iter().for_each(|began| self.note_wait(began.elapsed()));
         Ok(())
     }
 
@@ -151,8 +152,10 @@ impl Outbox {
             WritePurpose::Sweep => BacklogRule::Exempt,
             _ => BacklogRule::Bounded,
         };
-        let may_wait = || {
-            meanwhile();
+        let may_wait = |stall| {
+            if stall == Stall::MakingRoom {
+                meanwhile();
+            }
             self.patience.expiry().is_none()
                 && purpose != WritePurpose::Optional
                 && (purpose == WritePurpose::Sweep || !self.patience.is_interrupted())

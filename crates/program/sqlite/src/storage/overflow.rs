@@ -3,7 +3,7 @@
 use super::block::{BLOCK, PlainBlock, blocks_in};
 use super::outbox::{Outbox, StoredWrite, WhileWaiting, WritePurpose};
 use super::read_ahead::ReadAhead;
-use super::sizes::DELETIONS_A_PIECE;
+use super::sizes::{BLOCKS_A_PIECE, DELETIONS_A_PIECE};
 use super::stored::{DatabaseKeys, Header, StoredPlace};
 use crate::mutex::lock;
 use crate::patience::Patience;
@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
-use tallyguard_sdk::{Error, Volume};
+use tallyguard_sdk::{Error, Volume, note_heap_churn};
 
 /// SQLite's sorter merges 16 parts of a file at a time.
 const READERS: usize = 18;
@@ -85,7 +85,7 @@ impl ScratchOverflow {
         }
         self.end = blocks_in(length) * BLOCK as u64;
         self.ahead.take();
-        while let Some((&last, _)) = blocks.iter().take(self.outbox.piece_blocks()).last() {
+        while let Some((&last, _)) = blocks.iter().take(BLOCKS_A_PIECE).last() {
             let piece = blocks.range(..=last);
             let piece =
                 piece.map(|(at, it)| (StoredPlace::First(*at), PlainBlock::unless_zero(it)));
@@ -98,6 +98,7 @@ impl ScratchOverflow {
 
     fn send(&mut self, write: StoredWrite, meanwhile: WhileWaiting) -> Result<(), Error> {
         let header = write.header.clone();
+        note_heap_churn(write.blocks.len() * BLOCK);
         self.outbox.send(write, meanwhile).map(|()| self.header = header)
     }
 

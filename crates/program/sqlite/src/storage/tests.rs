@@ -254,6 +254,47 @@ fn a_sort_that_outgrows_its_memory_goes_to_the_volume_or_is_refused_for_want_of_
     }
 }
 
+/// It says that it holds so many bytes in all.
+struct SizedDisk(MemoryDisk, usize);
+
+impl Disk for SizedDisk {
+    fn submit(&self, op: DiskOp, done: Completion) {
+        self.0.submit(op, done);
+    }
+
+    fn room(&self) -> u64 {
+        self.1.saturating_sub(self.0.files().0.values().map(Vec::len).sum()) as u64
+    }
+
+    fn read_block(
+        &self,
+        file: FileName,
+        at: u32,
+        length: u32,
+        hash: Hash,
+    ) -> std::io::Result<Vec<u8>> {
+        self.0.read_block(file, at, length, hash)
+    }
+}
+
+#[test]
+fn a_sort_gets_the_room_of_dead_data_that_its_own_snapshot_has() {
+    let (mesh, disk) = (MemoryMesh::new(1), SizedDisk(MemoryDisk::default(), 18 << 20));
+    let (timeout, spills) = (std::time::Duration::from_secs(60), SpillLimits::scaled_to(1 << 20));
+    let options = Options { timeout, spills, ..Options::default() };
+    let volume = blocking::Volume::open(mesh.launch("v"), disk, mesh.link(), options).unwrap();
+    let [db, earlier] = [(); 2].map(|()| open(volume.pipelined(), "db").unwrap());
+    let rows = "WITH RECURSIVE n (k) AS (SELECT 1 UNION ALL SELECT k + 1 FROM n LIMIT 2500)
+        SELECT k, randomblob(4000) AS v FROM n";
+    earlier
+        .execute_batch(&format!("{SMALL_CACHE}; CREATE TABLE t (v); CREATE TEMP TABLE u AS {rows}"))
+        .unwrap();
+    db.execute_batch(&format!("{SMALL_CACHE}; BEGIN; SELECT * FROM t")).unwrap();
+    drop(earlier);
+    let sorted = format!("{rows} ORDER BY -k LIMIT -1 OFFSET 2499");
+    assert_eq!(db.query_one(&sorted, [], |row| row.get(0)), Ok(1_i64));
+}
+
 /// Deletions whose values a merge has dropped, as an earlier temporary file leaves them, can bring the estimate to 0.
 #[test]
 fn a_vacuum_fits_though_the_volumes_estimate_of_its_size_is_too_small() {

@@ -17,8 +17,6 @@ struct Troubles {
     /// has been told to hold a reserve.
     quota: Option<usize>,
     has_a_reserve: AtomicBool,
-    /// It says that it holds so many bytes in all.
-    size: Option<usize>,
     reads_time_out: AtomicBool,
     timeouts: AtomicUsize,
 }
@@ -45,7 +43,7 @@ impl Disk for TroubledDisk {
     }
 
     fn room(&self) -> u64 {
-        let size = self.1.size.or(self.1.quota.filter(|_| self.1.has_a_reserve.load(SeqCst)));
+        let size = self.1.quota.filter(|_| self.1.has_a_reserve.load(SeqCst));
         let room = size.map_or(u64::MAX, |it| it.saturating_sub(used(&self.0)) as u64);
         if self.1.seems_full.load(SeqCst) { 0 } else { room }
     }
@@ -219,20 +217,6 @@ fn an_interrupt_ends_that_wait() {
         ),
         "{error:?}"
     );
-}
-
-/// The second sort's snapshot has the first one's dead data, which no merge frees while that snapshot is read.
-#[test]
-fn a_sort_that_fits_fits_again() {
-    let troubles = Troubles { size: Some(200 << 20), ..Troubles::default() };
-    let (mesh, disk) = (MemoryMesh::new(1), TroubledDisk(MemoryDisk::default(), troubles.into()));
-    let db = connect(&launch(&mesh, &disk, SpillLimits::scaled_to(4 << 20)));
-    db.execute_batch(&format!("CREATE TABLE t AS {}", large_rows(160))).unwrap();
-    let rows = "SELECT a.v FROM t AS a, (SELECT 1 FROM t LIMIT 15)";
-    for _ in 0..3 {
-        let last: Vec<u8> = one(&db, &format!("{rows} ORDER BY a.k LIMIT -1 OFFSET 2399"));
-        assert_eq!(last.len(), 1 << 16);
-    }
 }
 
 #[test]

@@ -323,6 +323,7 @@ impl LayerFiles {
     ) -> Option<DiskOp> {
         self.listing.note_acked(ownership.acked());
         self.pace.has_unsealed_writes = ownership.taken > ownership.watermarks.sealed;
+        self.pace.note_backlog(backlog, self.room.table_bytes);
         self.land(Lane::Merge, store);
         self.scrub.note_confirmed(ownership.watermarks.confirmed, store.runs());
         let may_begin = may_begin && self.may_begin_merges(ownership.course, backlog);

@@ -15,7 +15,10 @@ const FULL_PRESSURE_RATIO: f64 = 32.0;
 const PATIENCE_SHARE: u32 = 4;
 /// Spills and merges pause between their steps, so they may be this share of a table behind.
 const FREE_TABLE_SHARE: usize = 4;
+/// A backlog is long from this share of a table on.
+const LONG_BACKLOG_SHARE: usize = 8;
 /// A disk has slow syncs if the append of a single piece lasts for this many ticks, and so for at least one whole.
+/// They are quick again once such an append sees no tick.
 const SLOW_SYNC_TICKS: u32 = 2;
 
 /// When a write was queued, in the ticks of a [`WritePace`].
@@ -34,6 +37,8 @@ pub(super) struct WritePace {
     /// The entries that have been logged since then.
     logged: usize,
     pub has_unsealed_writes: bool,
+    /// Writes come faster than the log takes them.
+    has_long_backlog: bool,
     /// What merges have to write before the next record.
     owed_merging: usize,
     /// The first piece of each spill goes alone, and so measures this again.
@@ -70,7 +75,8 @@ impl WritePace {
 
     fn time(&mut self, append: SegmentAppend) {
         if append.pieces == 1 && !self.has_copies {
-            self.has_slow_syncs = self.now.0.wrapping_sub(append.began.0) >= SLOW_SYNC_TICKS;
+            let least = if self.has_slow_syncs { 1 } else { SLOW_SYNC_TICKS };
+            self.has_slow_syncs = self.now.0.wrapping_sub(append.began.0) >= least;
         }
     }
 
@@ -85,22 +91,28 @@ impl WritePace {
         self.logged as f64 <= table_bytes as f64 * (1.0 + share) / 2.0
     }
 
+    pub fn note_backlog(&mut self, bytes: usize, table_bytes: usize) {
+        self.has_long_backlog = bytes >= table_bytes / LONG_BACKLOG_SHARE;
+    }
+
     /// It hurries once writes wait for it, or are on their way to.
     pub fn spill_haste(&self, table_bytes: usize, has_begun: bool) -> BuildHaste {
         // Nothing is logged beside a spill that takes the place of a log.
         let holds_up_all = self.logged == 0 && self.has_unsealed_writes;
-        match holds_up_all || self.logged > table_bytes / FREE_TABLE_SHARE {
-            false => BuildHaste::Calm,
-            true if self.has_slow_syncs && (has_begun || self.spilled > 0) => BuildHaste::Gathering,
-            true => BuildHaste::Hurried,
-        }
+        let lags = holds_up_all || self.logged > table_bytes / FREE_TABLE_SHARE;
+        self.haste(lags, self.has_slow_syncs && (has_begun || self.spilled > 0))
     }
 
     pub fn merge_haste(&self) -> BuildHaste {
-        match self.merges_lag() {
-            false => BuildHaste::Calm,
-            true if self.has_slow_syncs => BuildHaste::Gathering,
-            true => BuildHaste::Hurried,
+        self.haste(self.merges_lag(), self.has_slow_syncs)
+    }
+
+    /// At a piece for each slow sync, a rewrite would soon lag behind a long backlog.
+    fn haste(&self, lags: bool, may_gather: bool) -> BuildHaste {
+        match () {
+            () if may_gather && (lags || self.has_long_backlog) => BuildHaste::Gathering,
+            () if lags => BuildHaste::Hurried,
+            () => BuildHaste::Calm,
         }
     }
 
