@@ -73,7 +73,7 @@ pub fn seed(
 }
 
 /// What a store lacks of one file.
-enum Lack {
+enum MissingBytes {
     Whole,
     /// These bytes, and any zeros after them.
     Part(Range<u64>),
@@ -81,9 +81,9 @@ enum Lack {
 }
 
 /// A log grows into its zeros, so those count as absent.
-fn lack_of(given: &Path, kept: &Path) -> Result<Lack> {
+fn lack_of(given: &Path, kept: &Path) -> Result<MissingBytes> {
     let mut theirs = match File::open(kept) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Lack::Whole),
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(MissingBytes::Whole),
         opened => BufReader::new(opened.with_context(|| format!("cannot read {kept:?}"))?),
     };
     let (mut ours, mut shared) = (BufReader::new(File::open(given)?), 0);
@@ -96,8 +96,8 @@ fn lack_of(given: &Path, kept: &Path) -> Result<Lack> {
     }
     let is_short = theirs.fill_buf()?.is_empty() && !ours.fill_buf()?.is_empty();
     match (length_without_zeros(ours)?, length_without_zeros(theirs)?) {
-        (0, _) if !is_short => Ok(Lack::Nothing),
-        (more, 0) => Ok(Lack::Part(shared..shared + more)),
+        (0, _) if !is_short => Ok(MissingBytes::Nothing),
+        (more, 0) => Ok(MissingBytes::Part(shared..shared + more)),
         _ => Err(invalid!(
             "the store has other bytes in {kept:?}, so one of the two files is damaged; if it is the \
              store's, move that out of its directory, and repeat this command"
@@ -129,10 +129,10 @@ fn make_and_lock(folder: &Path) -> Result<File> {
 fn add_by_way_of(names: &[String], disk: &Path, drafts: &Path, target: &Path) -> Result<()> {
     let lack = |name| Ok((name, lack_of(&disk.join(name), &target.join(name))?));
     let lacks = names.iter().map(lack).collect::<Result<Vec<_>>>()?;
-    if lacks.iter().all(|(_, lack)| matches!(lack, Lack::Nothing)) {
+    if lacks.iter().all(|(_, lack)| matches!(lack, MissingBytes::Nothing)) {
         return Err(invalid!("this host's store already holds all that {disk:?} has"));
     }
-    for (name, _) in lacks.iter().filter(|(_, lack)| matches!(lack, Lack::Whole)) {
+    for (name, _) in lacks.iter().filter(|(_, lack)| matches!(lack, MissingBytes::Whole)) {
         let (from, draft) = (disk.join(name), drafts.join(format!("{name}.draft")));
         fs::copy(&from, &draft).with_context(|| format!("cannot copy {from:?}"))?;
         File::open(&draft)?.sync_all()?;
@@ -143,12 +143,12 @@ fn add_by_way_of(names: &[String], disk: &Path, drafts: &Path, target: &Path) ->
     for (name, lack) in lacks {
         let kept = target.join(name);
         let added = match lack {
-            Lack::Whole => {
+            MissingBytes::Whole => {
                 renameat_with(CWD, drafts.join(name), CWD, &kept, RenameFlags::NOREPLACE)
                     .map_err(io::Error::from)
             }
-            Lack::Part(part) => extend(&kept, &disk.join(name), part),
-            Lack::Nothing => Ok(()),
+            MissingBytes::Part(part) => extend(&kept, &disk.join(name), part),
+            MissingBytes::Nothing => Ok(()),
         };
         added.with_context(|| format!("cannot give the store {kept:?}"))?;
     }
