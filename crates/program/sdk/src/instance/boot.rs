@@ -7,10 +7,11 @@
 use super::bootable::BootableCheck;
 use super::claimant::Claimant;
 use super::group::check_group;
+use super::layers::{InheritedLayers, LayerFiles};
 use super::load::{LoadStep, Loader};
-use super::log::Log;
 use super::recovered_head::RecoveredHeads;
 use super::replay::Loaded;
+use super::room::RoomRule;
 use super::segment_check::SegmentCheck;
 use super::survey::{FileSurvey, Findings, hear_disputes};
 use super::{Launch, Purpose};
@@ -327,13 +328,30 @@ impl DiskCheck {
 
     /// A launch that could only delete must not depose an owner, or go before a standby, that can write.
     fn check_the_space(&mut self) -> Result<(), Error> {
-        let (Some(space), head) = (self.earlier_space.take(), self.head) else { return Ok(()) };
-        let mut rule = Log::new(self, &head).rule(&self.loaded.store);
-        rule.capacity = space;
-        let can_rewrite = rule.segments.is_none() && rule.rewrite_fits();
-        if rule.room_for_writes() > 0
-            || can_rewrite && rule.after_a_checkpoint().room_for_writes() > 0
-        {
+        let Some(space) = self.earlier_space.take() else { return Ok(()) };
+        let (store, limits) = (&self.loaded.store, self.options.spills.with_copies());
+        let chain = self.loaded.sources.iter().map(|source| source.used.length()).sum();
+        let segments = store.runs().is_layered().then(|| {
+            let layers = LayerFiles::new(
+                limits,
+                self.options.timeout,
+                true,
+                InheritedLayers::default(),
+                store,
+            );
+            layers.sums(chain + store.runs().stored_bytes(), store)
+        });
+        let table = store.table_size();
+        let rule = RoomRule {
+            limits,
+            capacity: space,
+            chain,
+            backlog: 0,
+            may_skip_the_log: true,
+            table,
+            segments,
+        };
+        if rule.can_come_to_write() {
             return Ok(());
         }
         Err(Error::BadLaunch(format!(

@@ -229,6 +229,18 @@ impl RoomRule {
         Self { chain: self.rewrite(self.table) + LEAST_MARGIN / 4, backlog: 0, ..*self }
     }
 
+    /// Whether a new key would be admitted, now or once the table has been rewritten.
+    pub fn can_come_to_write(&self) -> bool {
+        let mut rewritten = self.after_a_checkpoint();
+        if self.segments.is_some() || self.spills(self.table) {
+            let sums = self.segments.unwrap_or_default();
+            let stored = sums.stored + self.rewrite(self.table);
+            rewritten.segments = Some(SegmentSums { used: stored, stored, ..sums });
+            (rewritten.chain, rewritten.table) = (0, TableSize::default());
+        }
+        self.room_for_writes() > 0 || self.rewrite_fits() && rewritten.room_for_writes() > 0
+    }
+
     /// The most bytes of new keys that could be logged now.
     pub fn room_for_writes(&self) -> u64 {
         let (rule, entry) = (Self { may_skip_the_log: false, ..*self }, self.limits.sizes.block);
