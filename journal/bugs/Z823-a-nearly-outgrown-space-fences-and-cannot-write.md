@@ -8,12 +8,15 @@ Found by: a tester of the fix of Z449
 **Cause.** `SignedSpace::check` compares the bare files with the space, but the rule for room needs room to rewrite them too.
 
 **Fix.** A boot cannot tell such a manifest from the latest one of a full volume, which must be launched to delete. So a store now tells a boot of a larger
-signed space, in a message that release 0.7 ignores. If two zones do, the boot asks the rule for room whether it could add a key, and otherwise ends with
+signed space, in a message that release 0.7 ignores. If two zones do, the boot asks the rule for room whether it could add a key, now or after a rewrite, and otherwise ends with
 `bad_request` before it fences or claims.
 
 **Tests.** `a_launch_with_a_nearly_outgrown_space_leaves_a_writer`, which was the expected failure, and
-`a_launch_with_an_earlier_space_takes_over_while_that_has_room`, in `crates/cli/tests/cluster/copies/space.rs`.
+`a_launch_with_an_earlier_space_takes_over_if_a_spill_would_make_room`, in `crates/cli/tests/cluster/copies/space.rs`.
 
 **Cost.** One message to such a boot. It is refused even if merges would have made room. Stores of 0.7 say nothing, and the launch then claims as before.
+
+**What failed.** The first check left out the room that a spill makes, and would have refused launches with 77 to 84 MB that could write. The final one agreed with
+what an unchecked launch did at each of 19 sizes from 20 to 95 MB.
 
 **What was left.** A fixed share of the space. A volume with no segments is full at under half, and one with segments at about 85%.

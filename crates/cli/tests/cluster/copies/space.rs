@@ -32,6 +32,10 @@ fn a_volume_with_the_least_space_serves_on_when_full_and_can_be_emptied() {
 
 /// The owner has a later manifest, and writes so many `megabytes`.
 fn launch_with_an_earlier_space(megabytes: u32, check: impl FnOnce(Program, Program)) {
+    with_an_earlier_space(megabytes, |owner, launch| check(owner, launch()));
+}
+
+fn with_an_earlier_space(megabytes: u32, check: impl FnOnce(Program, &dyn Fn() -> Program)) {
     let mesh = with_hosts(3);
     sign(&mesh, &format!("--volume ledger --copies 3 --space {}", LEAST_SPACE.0)).ok();
     std::fs::rename(mesh.scratch("manifests"), mesh.scratch("earlier")).unwrap();
@@ -48,7 +52,7 @@ fn launch_with_an_earlier_space(megabytes: u32, check: impl FnOnce(Program, Prog
     };
     let (mut owner, value) = (launch("manifests").booted(), "x".repeat(1_000_000));
     (0..megabytes).for_each(|key| _ = owner.put(&key.to_string(), &value));
-    check(owner, launch("earlier"));
+    check(owner, &|| launch("earlier"));
 }
 
 #[test]
@@ -60,9 +64,12 @@ fn a_launch_with_an_earlier_space_is_refused_and_leaves_the_owner_alone() {
 }
 
 #[test]
-fn a_launch_with_an_earlier_space_takes_over_while_that_has_room() {
-    launch_with_an_earlier_space(65, |_owner, late| {
-        let answer = settled(&mut late.booted(), &json!({"op": "put", "key": "new", "value": "x"}));
+fn a_launch_with_an_earlier_space_takes_over_if_a_spill_would_make_room() {
+    with_an_earlier_space(78, |mut owner, launch| {
+        // A close waits for the owner's own spills.
+        owner.finish();
+        let put = json!({"op": "put", "key": "new", "value": "x"});
+        let answer = settled(&mut launch().booted(), &put);
         assert_eq!(answer["ok"], true, "{answer}");
     });
 }
