@@ -371,7 +371,7 @@ groups:
 
   - name: tallyguard-attacks
     rules:
-      # A lost claim is left out. Its launch never ran, and two standbys race at every takeover.
+      # A lost claim is left out. Its launch never ran, and two standbys may race at any takeover.
       - alert: TallyguardInstanceFenced
         expr: sum by (cell, reason) (increase(tallyguard_refused_total{reason="fenced"}[10m])) > 0
         labels: { severity: ticket }

@@ -6,13 +6,14 @@ Found by: a new user who put the manual into production
 **How it showed.** With one idle client, `systemctl restart` shut PostgreSQL for 11 s. 14 of 15 handovers with two standbys raised the counter of
 `TallyguardInstanceFenced`. An honest recovery raised `TallyguardForgedAnswers`.
 
-**Cause.** The unit sends SIGTERM, on which PostgreSQL waits for its clients. The alert for clones counted `claim_lost`, which the standby that loses the race always causes.
+**Cause.** The unit sends SIGTERM, on which PostgreSQL waits for its clients. The alert for clones counted `claim_lost`, which a standby causes when it loses the race to another.
 Between a recovery's opening and its confirmation, every node answers that it has no activation yet. Stores and programs complain of that answer, and relays counted each complaint as a forgery.
 
 **Fix.** The guide's script turns SIGTERM into SIGINT. The alert leaves lost claims out: such a launch never ran, and a clone that wins still causes `fenced`.
 A relay does not count a complaint of that one answer. It still turns the client to another node, since the answer is unsigned and a liar could give it for ever.
 
-**Tests.** `the_units_stop_gives_postgresql_a_fast_shutdown`, `a_cell_that_awaits_its_activation_is_counted_as_no_forger`, and `scripts/check-guide`, which checks those counters after handovers,
+**Tests.** `the_units_stop_gives_postgresql_a_fast_shutdown`, `a_fencing_raises_the_alert_for_clones_and_a_lost_race_does_not`,
+`a_cell_that_awaits_its_activation_is_counted_as_no_forger`, and `scripts/check-guide`, which checks those counters after handovers,
 an upgrade, a drain and a recovery.
 
 **Cost.** PostgreSQL is now the script's child, so from Linux 6.15 a host can read its exit code, as it could its backends'. That code depends on no secret.

@@ -358,6 +358,26 @@ fn the_alerts_show_what_only_relays_see_and_a_node_short_of_memory() {
     }]}));
 }
 
+#[test]
+fn a_fencing_raises_the_alert_for_clones_and_a_lost_race_does_not() {
+    if !is_installed("promtool") {
+        return;
+    }
+    let series = ["fenced", "claim_lost"].map(|reason| {
+        let name = format!(r#"tallyguard_refused_total{{cell="main",reason="{reason}"}}"#);
+        json!({"series": name, "values": "0+1x10"})
+    });
+    check_rules(&json!({"rule_files": [ALERTS], "tests": [{
+        "interval": "1m",
+        "input_series": series,
+        "promql_expr_test": [{
+            "expr": r#"sum by (reason) (ALERTS{alertname="TallyguardInstanceFenced"})"#,
+            "eval_time": "9m",
+            "exp_samples": [{"labels": r#"{reason="fenced"}"#, "value": 1}],
+        }],
+    }]}));
+}
+
 fn check_rules(test: &Value) {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, test.to_string()).unwrap();
