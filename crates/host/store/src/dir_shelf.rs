@@ -3,6 +3,7 @@
 //! Each operation opens its file afresh. That costs a few microseconds beside a sync, and a write then fails if
 //! the file has been deleted or put back, where one to an open file would succeed.
 
+use crate::overhang::{add_overhang, has_overhang};
 use bytes::Bytes;
 use rustix::fs::{Access, Advice, AtFlags, Mode, OFlags};
 use rustix::io::Errno;
@@ -79,6 +80,8 @@ struct VolumeNotes {
     marks: Mutex<HashMap<FileName, ChangeMark>>,
     /// What the label should hold. It is locked while the label is replaced.
     label: Mutex<Bytes>,
+    /// The label's stamp, as last seen with an overhang. Only a volume with segments needs one.
+    label_stamp: Mutex<Option<InodeStamp>>,
     checked: Mutex<BTreeMap<FileName, InodeStamp>>,
     /// Whether each of these is sound. All that come while the list is written share its next sync.
     verdicts: Mutex<Vec<(FileName, bool)>>,
@@ -90,18 +93,19 @@ struct ChangeMark {
     /// None while the shelf is changing it.
     stamp: Option<InodeStamp>,
     attributes: FileAttributes,
+    has_overhang: bool,
     standing: FileStanding,
 }
 
 impl ChangeMark {
-    fn compare(&mut self, file: FileName, found: &Metadata) {
+    fn compare(&mut self, file: FileName, found: &Metadata, is_label_touched: bool) {
         if let Some(before) = self.stamp {
+            let is_explained = (is_label_touched || self.attributes != attributes_of(found))
+                && (has_overhang(found) || !self.has_overhang);
             let standing = match standing_since(before, found) {
                 // A restore in place moves only the change time too, but leaves nothing that explains it.
                 // A touched log is read again before it takes more, so it needs no such guess.
-                FileStanding::Touched
-                    if file.is_segment() && self.attributes == attributes_of(found) =>
-                {
+                FileStanding::Touched if file.is_segment() && !is_explained => {
                     FileStanding::Foreign
                 }
                 standing => standing,
@@ -113,6 +117,7 @@ impl ChangeMark {
 
     fn note(&mut self, found: &Metadata) {
         (self.stamp, self.attributes) = (Some(stamp_of(found)), attributes_of(found));
+        self.has_overhang = has_overhang(found);
     }
 }
 
@@ -209,7 +214,7 @@ impl DirShelf {
 
     /// The file has no name, so that nobody who copies or removes the directory meets it.
     fn probe(&self) -> io::Result<ShelfReply> {
-        let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
+        let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
         let file = match rustix::fs::openat(&self.root, ".", flags, Mode::RUSR) {
             // Some file systems, such as NFS, have no files without names.
             Err(Errno::OPNOTSUPP) => {
@@ -220,6 +225,9 @@ impl DirShelf {
         };
         file.write_all_at(&[1; 4096], 0)?;
         file.sync_data()?;
+        // A disk that takes writes and fails reads keeps nothing.
+        rustix::fs::fadvise(&file, 0, None, Advice::DontNeed)?;
+        file.read_exact_at(&mut [0; 4096], 0)?;
         let disk = rustix::fs::fstatvfs(&self.root)?;
         let [free, size] =
             [disk.f_bavail, disk.f_blocks].map(|it| it.saturating_mul(disk.f_frsize));
@@ -337,8 +345,9 @@ impl VolumeShelf {
                     Some(&hashed) if hashed == stamp_of(&found) => FileStanding::Untouched,
                     _ => FileStanding::Foreign,
                 };
-                let (stamp, attributes) = (Some(stamp_of(&found)), attributes_of(&found));
-                lock(&self.notes.marks).insert(parsed, ChangeMark { stamp, attributes, standing });
+                let mut mark = ChangeMark { standing, ..ChangeMark::default() };
+                mark.note(&found);
+                lock(&self.notes.marks).insert(parsed, mark);
             }
         }
         match read_label(&self.dir) {
@@ -363,7 +372,24 @@ impl VolumeShelf {
         self.dir.rename(&draft, LABEL)?;
         *expected = label.clone();
         drop(expected);
+        if lock(&self.notes.label_stamp).take().is_some() {
+            _ = self.watch_label();
+        }
         directory.sync()
+    }
+
+    /// Whether the label has been touched since the last call, and not written over. Then some tool has gone through the
+    /// directory, and has set links, owners or modes.
+    fn watch_label(&self) -> io::Result<bool> {
+        let mut stamp = lock(&self.notes.label_stamp);
+        let (mut before, mut found) = (stamp.take(), self.dir.open(LABEL)?.metadata()?);
+        if !has_overhang(&found) {
+            let label = self.dir.open_to_rewrite(LABEL)?;
+            add_overhang(&label)?;
+            (before, found) = (None, label.metadata()?);
+        }
+        *stamp = has_overhang(&found).then(|| stamp_of(&found));
+        Ok(before.is_some_and(|it| standing_since(it, &found) == FileStanding::Touched))
     }
 
     fn look(&self) -> io::Result<ShelfReply> {
@@ -371,6 +397,8 @@ impl VolumeShelf {
         if *lock(&self.notes.label) != read_label(&self.dir)? {
             return Err(io::Error::other(format!("{:?} has changed", self.dir.path().join(LABEL))));
         }
+        let has_segments = lock(&self.notes.marks).keys().any(|it| it.is_segment());
+        let is_label_touched = has_segments && self.watch_label().unwrap_or(false);
         let mut files = Vec::new();
         for name in self.dir.list()? {
             let Some(file) = FileName::parse(&name) else { continue };
@@ -386,7 +414,7 @@ impl VolumeShelf {
                 Err(error) => return Err(error),
             };
             let standing = marks.get_mut(&file).map_or(FileStanding::Untouched, |mark| {
-                mark.compare(file, &found);
+                mark.compare(file, &found, is_label_touched);
                 std::mem::take(&mut mark.standing)
             });
             files.push(ShelvedFile { file, length: found.len(), standing });
@@ -457,7 +485,7 @@ impl VolumeShelf {
         if let Some(log) = log {
             let mut marks = lock(&self.notes.marks);
             let mark = marks.entry(log).or_default();
-            mark.compare(log, &found);
+            mark.compare(log, &found, false);
             // The store could not vouch for what lies before these bytes.
             if mark.standing > FileStanding::Touched {
                 return Err(io::Error::other(format!(
@@ -488,7 +516,15 @@ impl VolumeShelf {
     }
 
     fn name(&self, draft: FileSlot, file: FileName) -> io::Result<()> {
-        let (directory, opened) = (self.dir.prepare_sync()?, self.dir.open(&name_of(draft))?);
+        let directory = self.dir.prepare_sync()?;
+        let opened = self.dir.open_to_rewrite(&name_of(draft))?;
+        if file.is_segment() {
+            // Without these, the store only has to hash more before its receipts.
+            _ = add_overhang(&opened);
+            if lock(&self.notes.label_stamp).is_none() {
+                _ = self.watch_label();
+            }
+        }
         lock(&self.notes.marks).remove(&file);
         self.free_if_unreadable(&file.to_string())?;
         self.dir.rename(&name_of(draft), &file.to_string())?;

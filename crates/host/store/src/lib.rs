@@ -13,6 +13,7 @@ mod history_file;
 mod launch;
 mod links;
 mod metrics;
+mod overhang;
 mod seeds;
 mod shares;
 mod shell;

@@ -80,11 +80,6 @@ fn a_segment_that_was_copied_or_written_is_foreign_but_one_with_a_new_mode_is_on
         fs::remove_file(path).and_then(|()| fs::write(path, bytes)).unwrap();
         fs::File::open(path).unwrap().set_modified(written_at.unwrap()).unwrap();
     };
-    let restore_in_place = |path: &Path| {
-        let written_at = fs::metadata(path).unwrap().modified().unwrap();
-        overwrite(path);
-        fs::File::open(path).unwrap().set_modified(written_at).unwrap();
-    };
     let changes: [(fn(&Path), _); 4] = [
         (restore_in_place, FileStanding::Foreign),
         (overwrite, FileStanding::Foreign),
@@ -100,6 +95,57 @@ fn a_segment_that_was_copied_or_written_is_foreign_but_one_with_a_new_mode_is_on
         // Nothing says why a file changed while the store was stopped.
         let reopened = shelf.standings(VolumeOp::Open("label".into()));
         assert_eq!(reopened, [(SEGMENT, FileStanding::Foreign)]);
+    }
+}
+
+/// As `cp -a` does.
+fn restore_in_place(path: &Path) {
+    let written_at = fs::metadata(path).unwrap().modified().unwrap();
+    overwrite(path);
+    fs::File::open(path).unwrap().set_modified(written_at).unwrap();
+}
+
+fn link_and_unlink(path: &Path) {
+    let link = path.with_extension("backup");
+    until_it_shows(path, || {
+        fs::hard_link(path, &link).and_then(|()| fs::remove_file(&link)).unwrap()
+    });
+}
+
+#[test]
+fn links_that_come_and_go_only_touch_a_segment_and_hide_no_restore() {
+    use FileStanding::{Foreign, Touched};
+    type Change = fn(&Path);
+    let keep_mode: Change =
+        |it| until_it_shows(it, || set_mode(it, fs::metadata(it).unwrap().mode()));
+    // What is done to the label and to the segment, and the standing of one that the shelf has named or has found.
+    let cases: [(Change, Change, &[_]); 5] = [
+        (link_and_unlink, link_and_unlink, &[Touched, Touched]),
+        (keep_mode, keep_mode, &[Touched, Touched]),
+        (restore_in_place, restore_in_place, &[Foreign, Foreign]),
+        (|_| (), restore_in_place, &[Foreign, Foreign]),
+        (link_and_unlink, restore_in_place, &[Foreign]),
+    ];
+    for (to_label, to_segment, standings) in cases {
+        for (is_named, &standing) in [true, false].into_iter().zip(standings) {
+            let root = tempfile::tempdir_in("/dev/shm").unwrap();
+            let ((shelf, _), segment) = (OpenShelf::at(root.path()), path(root.path(), SEGMENT));
+            if is_named {
+                shelf.add_a_segment();
+            } else {
+                fs::write(&segment, "seeded").unwrap();
+                shelf.run(VolumeOp::Open("label".into())).unwrap();
+            }
+            for label in ["second", "third"] {
+                to_label(&segment.with_file_name("manifests"));
+                to_segment(&segment);
+                assert_eq!(shelf.standings(VolumeOp::Look), [(SEGMENT, standing)], "{label}");
+                shelf.run(VolumeOp::Label(label.into())).unwrap();
+                if standing == Foreign {
+                    break;
+                }
+            }
+        }
     }
 }
 
