@@ -25,6 +25,9 @@ const PIECE_OVERHEAD: usize = 128;
 const MAX_FILES: usize = 1 << 17;
 /// The most files that an owner may have begun and not finished.
 const MAX_INFLOWS: usize = 1024;
+/// A volume begins no write while so much is outstanding. One link sends less, but an owner dials again if its link
+/// stalls, and a hung disk keeps the writes of all the earlier ones.
+const MAX_OUTSTANDING: usize = MAX_UNTAKEN;
 /// So many small pieces are worth a sync. An owner's window has room for more.
 const PIECES_GATHERED: Size = Size { usual: MAX_PIECE / SMALL_PIECE.usual, shrunk: 2 };
 /// On a slow link fewer are written after this long, and their answers show the owner that its work moves.
@@ -76,6 +79,10 @@ fn past(length: u64, piece: FilePiece) -> Bytes {
 impl Inflow {
     pub fn draft_length(&self) -> Option<u64> {
         self.draft.as_ref().map(|it| it.length)
+    }
+
+    fn outstanding(&self) -> usize {
+        self.writing.iter().map(|it| it.length).sum()
     }
 
     pub fn forget(&mut self, link: LinkNumber) {
@@ -139,8 +146,10 @@ impl Replica {
 
     pub(super) fn pump(&mut self, around: &mut Surroundings, wake: &mut NextWake) {
         let mut after = std::ops::Bound::Unbounded;
-        while let Some((&file, inflow)) =
-            self.inflows.range((after, std::ops::Bound::Unbounded)).next()
+        let mut outstanding: usize = self.inflows.values().map(Inflow::outstanding).sum();
+        while outstanding < MAX_OUTSTANDING
+            && let Some((&file, inflow)) =
+                self.inflows.range((after, std::ops::Bound::Unbounded)).next()
         {
             after = std::ops::Bound::Excluded(file);
             let Some(&(link, _)) = inflow.queue.front().filter(|_| !inflow.is_writing) else {
@@ -162,6 +171,7 @@ impl Replica {
                 FileKind::Log => self.pump_log(file, limit, around),
                 _ => self.pump_draft(file, limit, around),
             };
+            outstanding += self.inflows[&file].outstanding();
             if let Err(why) = result {
                 self.refuse(link, why, around);
             }

@@ -1,7 +1,7 @@
 //! What an owner's small pieces cost a store.
 
 use crate::world::*;
-use tallyguard_copies::{FromStore, SMALL_PIECE, ToStore};
+use tallyguard_copies::{FromStore, MAX_PIECE, MAX_UNTAKEN, SMALL_PIECE, ToStore};
 
 /// Each piece comes by itself, so a store that did not wait would write some 400 times.
 #[test]
@@ -50,4 +50,23 @@ fn a_record_that_a_new_link_begins_again_gets_its_receipts() {
     }
     let digest = owner.pen().digest;
     assert_eq!(world.receipts(&owner, digest).len(), 3);
+}
+
+#[test]
+fn a_hung_disk_is_given_a_bounded_number_of_bytes_however_often_the_owner_dials() {
+    let mut world = World::new(3, 0);
+    let mut owner = world.filled();
+    let given = |world: &World| world.fleet.core(0).unwrap().totals().appended_bytes as usize;
+    let before = given(&world);
+    world.fleet.stall_disk(0, world.now + 10 * SECOND);
+    for _ in 0..16 {
+        world.hang_up(&mut owner, 0);
+        world.redial(&mut owner, &[]);
+        world.rewrite(&mut owner, 900 << 10);
+    }
+    let held = given(&world) - before;
+    assert!((MAX_PIECE..MAX_UNTAKEN + MAX_PIECE).contains(&held), "{held}");
+    assert!(world.mends(0, 20 * SECOND));
+    world.kill(1);
+    world.write(&mut owner, 1);
 }
