@@ -2,40 +2,41 @@
 //!
 //! An unfit store counts for no tool, peer or metric. It still serves reads and boots, and takes what appends it can.
 
+mod headroom;
 mod pace;
 
+pub(crate) use headroom::room_for_a_rewrite;
 pub(crate) use pace::LATE_SYNC;
 
 use crate::ShelfReply;
 use crate::wake::NextWake;
+use headroom::{Headroom, spare_room};
 use pace::DiskPace;
 use std::collections::BTreeSet;
 use std::time::Duration;
 use std::{fmt, io};
-use tallyguard_copies::MAX_UNTAKEN;
 use tallyguard_protocol::head_reader::{ReadHead, StoreRefusal};
 use tallyguard_protocol::ids::VolumeId;
 
 /// A disk or a mesh that takes longer has failed. A tool waits five seconds for its count.
 const PATIENCE: Duration = Duration::from_secs(3);
-/// An owner that has its link gets receipts without the mesh. Only its successor would not.
+/// An owner that has its link gets receipts without the mesh, so the metrics wait longer. No count does, since that
+/// owner may be the next thing to stop.
 const PATIENCE_WITH_AN_OWNER: Duration = Duration::from_secs(60);
 /// A count takes a result of this age. Anyone can ask, so these also bound the syncs and readings that counts cost.
 const FRESH_PROBE: Duration = Duration::from_millis(100);
 const FRESH_READING: Duration = Duration::from_secs(1);
 /// A volume's look takes a result of this age.
 const RECENT: Duration = Duration::from_secs(45);
-/// What one owner may have on its way. A disk of under eight times this needs an eighth of its size.
-const LEAST_ROOM: u64 = MAX_UNTAKEN as u64;
 
 /// Why a store could not give the next receipt.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Unfitness {
-    /// A small write has failed.
+    /// A small write has failed, or cannot be read back.
     DiskFails,
     /// It has not ended.
     DiskStalls,
-    /// The disk has next to no room.
+    /// The disk has next to no room, or too little for the running volumes' next checkpoints.
     DiskIsFull,
     /// The store cannot learn who owns a volume, since the mesh refuses it.
     Refused(StoreRefusal),
@@ -46,7 +47,7 @@ pub enum Unfitness {
 impl fmt::Display for Unfitness {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
-            Self::DiskFails => f.write_str("the store cannot write to its disk"),
+            Self::DiskFails => f.write_str("the store cannot write to its disk, or read from it"),
             Self::DiskStalls => f.write_str("the store's disk has stalled"),
             Self::DiskIsFull => f.write_str("the store's disk is full"),
             Self::Refused(why) => why.fmt(f),
@@ -59,6 +60,7 @@ impl fmt::Display for Unfitness {
 pub(crate) struct Fitness {
     /// A slow disk is still fit.
     pub pace: DiskPace,
+    pub headroom: Headroom,
     disk: FitnessCheck,
     mesh: FitnessCheck,
     /// No probe that began since then has succeeded.
@@ -112,7 +114,8 @@ impl Fitness {
     pub fn fault(&self, has_owner: bool, now: Duration) -> Option<Unfitness> {
         let patience = if has_owner { PATIENCE_WITH_AN_OWNER } else { PATIENCE };
         let silence = self.mesh.is_overdue(patience, now).then_some(Unfitness::MeshIsSilent);
-        self.mesh.fault.or(self.disk_fault(now)).or(silence)
+        let shortage = self.headroom.is_short().then_some(Unfitness::DiskIsFull);
+        self.mesh.fault.or(self.disk_fault(now)).or(shortage).or(silence)
     }
 
     pub fn disk_fault(&self, now: Duration) -> Option<Unfitness> {
@@ -134,16 +137,14 @@ impl Fitness {
     pub fn is_fit_for_a_count(
         &mut self,
         (volume, asked_at): (VolumeId, Duration),
-        has_owner: bool,
         now: Duration,
         wake: &mut NextWake,
     ) -> Result<bool, FitnessUnknown> {
         // An unanswered question may be for a cell that is gone, so the count's own always gets a chance.
         let knows_the_mesh = self.mesh.has_ended_within(FRESH_READING, asked_at)
-            || (has_owner || self.mesh.is_overdue(PATIENCE, now))
-                && wake.is_due(asked_at + FRESH_READING);
+            || self.mesh.is_overdue(PATIENCE, now) && wake.is_due(asked_at + FRESH_READING);
         if knows_the_mesh && self.disk.has_ended_within(FRESH_PROBE, asked_at) {
-            return Ok(self.fault(has_owner, now).is_none());
+            return Ok(self.fault(false, now).is_none());
         }
         if self.disk.is_overdue(PATIENCE, now) || wake.is_due(asked_at + PATIENCE) {
             return Ok(false);
@@ -185,7 +186,8 @@ impl Fitness {
     pub fn take_probe(&mut self, result: io::Result<ShelfReply>, now: Duration) {
         let fault = match result {
             Ok(ShelfReply::Room { free, size }) => {
-                (free < LEAST_ROOM.min(size / 8)).then_some(Unfitness::DiskIsFull)
+                self.headroom.spare = spare_room(free, size);
+                self.headroom.spare.is_none().then_some(Unfitness::DiskIsFull)
             }
             Err(it) if it.kind() == io::ErrorKind::StorageFull => Some(Unfitness::DiskIsFull),
             _ => Some(Unfitness::DiskFails),

@@ -16,6 +16,7 @@ pub struct MemoryShelf(Mutex<ShelfContents>);
 struct ShelfContents {
     volumes: BTreeMap<VolumeId, MemoryDirectory>,
     is_full: bool,
+    free: Option<u64>,
     changes: u64,
 }
 
@@ -72,6 +73,11 @@ impl MemoryShelf {
     /// While it is full, every write fails.
     pub fn set_full(&self, is_full: bool) {
         self.contents().is_full = is_full;
+    }
+
+    /// What a probe finds, unless it is full. Writes take none of it.
+    pub fn set_free(&self, bytes: u64) {
+        self.contents().free = Some(bytes);
     }
 
     /// While that is so, the volume's files are listed as ones that the store may not read.
@@ -172,13 +178,13 @@ impl MemoryShelf {
 
 impl Shelf for MemoryShelf {
     fn run(&self, op: &ShelfOp) -> io::Result<ShelfReply> {
-        let ShelfContents { volumes, is_full, changes } = &mut *self.contents();
+        let ShelfContents { volumes, is_full, free, changes } = &mut *self.contents();
         let labels = || volumes.values().map(|it| it.label.clone()).collect();
         let (volume, op) = match op {
             ShelfOp::Labels => return Ok(ShelfReply::Labels(labels())),
             ShelfOp::Probe => {
                 return Ok(ShelfReply::Room {
-                    free: if *is_full { 0 } else { u64::MAX },
+                    free: if *is_full { 0 } else { free.unwrap_or(u64::MAX) },
                     size: u64::MAX,
                 });
             }

@@ -4,7 +4,7 @@
 
 use super::files::KeptFile;
 use super::{DiskTask, Replica};
-use crate::fitness::{CheckCause, FitnessUnknown};
+use crate::fitness::{CheckCause, FitnessUnknown, room_for_a_rewrite};
 use crate::interface::JobPurpose;
 use crate::surroundings::Surroundings;
 use crate::wake::NextWake;
@@ -106,7 +106,20 @@ impl Replica {
             self.looks.begin(synced.map(|(file, kept)| (file, kept.length)).collect());
             self.looks.has_met_a_removal = self.removing.is_some();
             self.submit(DiskTask::Look, VolumeOp::Look, around);
+            let need = self.owners_machine().map(|_| self.room_needed());
+            around.fitness.headroom.note_need(self.id, need);
         }
+    }
+
+    fn room_needed(&self) -> u64 {
+        room_for_a_rewrite(self.live_bytes(), self.manifests.space())
+    }
+
+    /// Whether it could give the next receipts, given that the store as a whole could.
+    pub(super) fn is_fit(&self, around: &Surroundings) -> bool {
+        !self.heads.is_refused
+            && !self.looks.is_read_only
+            && around.fitness.headroom.suffices_for(self.id, self.room_needed())
     }
 
     /// Tries the disk and the mesh, unless the store has fresh results.
@@ -179,8 +192,8 @@ impl Replica {
             let (lacks, may_change) = match lacks {
                 // That the mesh has lost writes matters more.
                 Some(Shortfall::Frozen) => (lacks, may_change),
-                _ => match around.fitness.is_fit_for_a_count(asked, has_owner, around.now, wake) {
-                    Ok(true) if self.is_fit() => (lacks, may_change),
+                _ => match around.fitness.is_fit_for_a_count(asked, around.now, wake) {
+                    Ok(true) if self.is_fit(around) => (lacks, may_change),
                     Ok(_) => (Some(Shortfall::Unusable), false),
                     Err(FitnessUnknown) => (Some(Shortfall::Mending), true),
                 },

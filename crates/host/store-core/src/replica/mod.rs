@@ -380,6 +380,7 @@ impl Replica {
         self.end_chore(around);
         self.abandon_fetches(around);
         self.forget_shown_files(around);
+        around.fitness.headroom.note_need(self.id, None);
         self.inflows.clear();
         self.touched.clear();
         (self.files, self.verified, self.mending, self.proofs) = Default::default();
@@ -562,14 +563,9 @@ impl Replica {
             .or(self.has_suspects().then_some(Shortfall::Mending))
     }
 
-    /// Whether it could give the next receipt, given that the store as a whole could.
-    fn is_fit(&self) -> bool {
-        !self.heads.is_refused && !self.looks.is_read_only
-    }
-
     pub fn status(&self, around: &Surroundings) -> CopyStatus {
         let has_owner = self.owners_machine().is_some();
-        let is_fit = self.is_fit() && around.fitness.fault(has_owner, around.now).is_none();
+        let is_fit = self.is_fit(around) && around.fitness.fault(has_owner, around.now).is_none();
         CopyStatus {
             volume: self.id,
             head: self.heads.digest(),

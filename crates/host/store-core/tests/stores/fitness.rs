@@ -34,9 +34,8 @@ fn a_store_that_could_give_no_receipt_is_not_counted_though_it_has_the_head() {
         assert_eq!(world.count(0), None);
         world.wait(2 * SECOND);
         fault(&mut world, true);
-        // Its present owner needs no reading.
-        let with_an_owner = (why != Unfitness::MeshIsSilent).then_some(Shortfall::Unusable);
-        assert_eq!(world.count(0), with_an_owner, "{why}");
+        // Its present owner needs no reading, but a successor would.
+        assert_eq!(world.count(0), Some(Shortfall::Unusable), "{why}");
         world.end(owner);
         assert_eq!(world.count(0), Some(Shortfall::Unusable), "{why}");
         assert!(world.has_head(0));
@@ -230,5 +229,26 @@ fn a_spare_whose_disk_has_a_fault_declines_one_call_and_obeys_the_next() {
         world.send(spare, link, ToStore::Substitute);
         world.wait(SECOND / 10);
         assert_eq!(world.inbox(link).last(), Some(&answer));
+    }
+}
+
+#[test]
+fn a_store_with_no_room_for_the_next_checkpoint_is_not_counted() {
+    const MIB: u64 = 1 << 20;
+    for has_owner in [true, false] {
+        let mut world = World::new(3, 0);
+        let mut owner = world.filled();
+        world.rewrite(&mut owner, 3 << 20);
+        if !has_owner {
+            world.end(owner);
+        }
+        for (free, lacks) in [(12 * MIB, Some(Shortfall::Unusable)), (15 * MIB, None)] {
+            world.fleet.shelf(0).set_free(free);
+            world.wait(SECOND);
+            assert_eq!(world.count(0), lacks, "{has_owner}");
+            let StoreCensus { fault, unfit, .. } = census(&world, 0);
+            assert_eq!(unfit, u64::from(lacks.is_some()));
+            assert_eq!(fault, lacks.filter(|_| has_owner).and(Some(Unfitness::DiskIsFull)));
+        }
     }
 }
