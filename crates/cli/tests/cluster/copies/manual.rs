@@ -105,6 +105,14 @@ fn assert_an_empty_spare_makes_no_stop_safe(operator: &mut Rehearsal) {
     assert_says(&verdict, &["it is not safe", &format!("{volume:?}: fewer than two other zones")]);
 }
 
+fn assert_a_failed_copy_leaves_the_store_stopped(operator: &mut Rehearsal) {
+    let copy = blocks(PAGE, "Replace a disk").remove(0).unwrap();
+    operator.shell(&format!("{} || true", copy.trim_end().replace(" cp ", " false ")));
+    assert!(operator.path("host-21/store.old").exists(), "the old disk is gone");
+    assert!(!operator.path("host-21/store").exists(), "the store has started on an empty one");
+    operator.shell(&copy[copy.find("ssh host-21 cp").unwrap()..]);
+}
+
 #[test]
 fn no_write_fails_while_every_host_is_rebooted_and_a_disk_is_replaced() {
     let mut operator = set_up_with_stores();
@@ -124,6 +132,7 @@ fn no_write_fails_while_every_host_is_rebooted_and_a_disk_is_replaced() {
         let printed = operator.shell(&reboot.replace("{21..26}", rebooted));
         assert_eq!(printed.matches("it is safe").count(), count, "{printed}");
         if count == 1 {
+            assert_a_failed_copy_leaves_the_store_stopped(&mut operator);
             operator.turn_to(PAGE, "Replace a disk").next_block();
             // The rest of that section needs a new launch, so an empty disk first mends under the load.
             let lose = blocks(PAGE, "Replace a disk").remove(1).unwrap();
