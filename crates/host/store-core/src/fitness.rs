@@ -12,11 +12,11 @@ use crate::ShelfReply;
 use crate::wake::NextWake;
 use headroom::{Headroom, spare_room};
 use pace::DiskPace;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use std::{fmt, io};
 use tallyguard_protocol::head_reader::{ReadHead, StoreRefusal};
-use tallyguard_protocol::ids::VolumeId;
+use tallyguard_protocol::ids::{CellId, VolumeId};
 
 /// A disk or a mesh that takes longer has failed. A tool waits five seconds for its count.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -67,11 +67,24 @@ pub(crate) struct Fitness {
     unproved_since: Option<Duration>,
     /// How many of the volumes' failures a probe has followed.
     failures_probed: u64,
-    /// When the store last asked for a head only to see whether it gets one.
-    sounded_at: Option<Duration>,
+    /// By the cell that a volume's manifest names, since a host can be cut off from one alone.
+    cells: BTreeMap<CellId, CellContact>,
     /// The volumes whose counts wait for a result, and those that have yet to hear of one.
     waiting: BTreeSet<VolumeId>,
     woken: BTreeSet<VolumeId>,
+}
+
+#[derive(Debug, Default)]
+struct CellContact {
+    /// When the store last asked for a head only to see whether it gets one.
+    sounded_at: Option<Duration>,
+    answered_at: Option<Duration>,
+}
+
+impl CellContact {
+    fn has_answered_within(&self, age: Duration, of: Duration) -> bool {
+        self.answered_at.is_some_and(|at| of <= at + age)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -136,13 +149,14 @@ impl Fitness {
     /// By results that are fresh for a count that came at `asked_at`. Until those come, it has the volume woken.
     pub fn is_fit_for_a_count(
         &mut self,
-        (volume, asked_at): (VolumeId, Duration),
+        (volume, cell, asked_at): (VolumeId, CellId, Duration),
         now: Duration,
         wake: &mut NextWake,
     ) -> Result<bool, FitnessUnknown> {
         // An unanswered question may be for a cell that is gone, so the count's own always gets a chance.
-        let knows_the_mesh = self.mesh.has_ended_within(FRESH_READING, asked_at)
-            || self.mesh.is_overdue(PATIENCE, now) && wake.is_due(asked_at + FRESH_READING);
+        let knows_the_mesh =
+            self.cells.get(&cell).is_some_and(|it| it.has_answered_within(FRESH_READING, asked_at))
+                || self.mesh.is_overdue(PATIENCE, now) && wake.is_due(asked_at + FRESH_READING);
         if knows_the_mesh && self.disk.has_ended_within(FRESH_PROBE, asked_at) {
             return Ok(self.fault(false, now).is_none());
         }
@@ -164,14 +178,19 @@ impl Fitness {
         begins
     }
 
-    /// The same for the mesh, which is tried by reading any head.
-    pub fn begins_a_reading(&mut self, cause: CheckCause, now: Duration) -> bool {
-        let is_due = !self.mesh.has_ended_within(cause.oldest_result(FRESH_READING), now)
-            && self.sounded_at.is_none_or(|at| at + FRESH_READING <= now);
+    /// The same for a cell, which is tried by reading any head in it.
+    pub fn begins_a_reading(&mut self, cell: CellId, cause: CheckCause, now: Duration) -> bool {
+        let contact = self.cells.entry(cell).or_default();
+        let is_due = !contact.has_answered_within(cause.oldest_result(FRESH_READING), now)
+            && contact.sounded_at.is_none_or(|at| at + FRESH_READING <= now);
         if is_due {
-            self.sounded_at = Some(now);
+            contact.sounded_at = Some(now);
         }
         is_due
+    }
+
+    pub fn note_answer(&mut self, cell: CellId, now: Duration) {
+        self.cells.entry(cell).or_default().answered_at = Some(now);
     }
 
     pub fn note_question(&mut self, now: Duration) {

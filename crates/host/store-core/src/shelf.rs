@@ -22,7 +22,7 @@ pub trait Shelf {
 pub enum ShelfOp {
     /// Answered with the label of every volume.
     Labels,
-    /// Writes and syncs a few bytes, and leaves no trace. Answered with `Room`.
+    /// Writes, syncs and reads back a few bytes, and leaves no trace. Answered with `Room`.
     Probe,
     /// Acts on one volume's directory.
     On(VolumeId, VolumeOp),

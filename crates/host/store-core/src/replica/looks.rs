@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tallyguard_copies::{Cover, FromStore, Shortfall};
 use tallyguard_layout::{FileKind, FileName, counter_of};
-use tallyguard_protocol::ids::Digest;
+use tallyguard_protocol::ids::{CellId, Digest};
 
 /// How long a tool's answer waits for the disk, for the scrub, or for a copy that may be only moments behind.
 const COUNT_PATIENCE: Duration = Duration::from_secs(1);
@@ -111,6 +111,10 @@ impl Replica {
         }
     }
 
+    pub(super) fn cell(&self) -> CellId {
+        self.manifests.latest().cell().id
+    }
+
     fn room_needed(&self) -> u64 {
         room_for_a_rewrite(self.live_bytes(), self.manifests.space())
     }
@@ -129,7 +133,7 @@ impl Replica {
         }
         if self.is_open()
             && !self.heads.is_asking()
-            && around.fitness.begins_a_reading(cause, around.now)
+            && around.fitness.begins_a_reading(self.cell(), cause, around.now)
         {
             self.heads.want_any(self.manifests.latest());
         }
@@ -188,7 +192,7 @@ impl Replica {
             let may_change = lacks.map_or(self.doubt().is_some(), |it| it == Shortfall::Mending);
             let may_change = may_change && !wake.is_due(question.asked_at + COUNT_PATIENCE);
             let (asked, has_owner) =
-                ((self.id, question.asked_at), self.owners_machine().is_some());
+                ((self.id, self.cell(), question.asked_at), self.owners_machine().is_some());
             let (lacks, may_change) = match lacks {
                 // That the mesh has lost writes matters more.
                 Some(Shortfall::Frozen) => (lacks, may_change),

@@ -347,6 +347,7 @@ impl Replica {
     }
 
     pub fn take_reading(&mut self, ticket: u64, head: ReadHead, around: &mut Surroundings) {
+        around.fitness.note_answer(self.cell(), around.now);
         if !self.heads.awaits(ticket) {
             return;
         }

@@ -3,7 +3,9 @@
 use crate::world::*;
 use std::time::Duration;
 use tallyguard_copies::{FromStore, Shortfall, ToStore};
+use tallyguard_protocol::cell::CellRef;
 use tallyguard_protocol::head_reader::StoreRefusal;
+use tallyguard_protocol::ids::CellId;
 use tallyguard_protocol::store_link::LinkPeer;
 use tallyguard_store_core::{StoreCensus, StorePeriods, Unfitness};
 
@@ -116,7 +118,7 @@ fn a_fenced_owners_beats_keep_no_store_from_the_head() {
             world.beat(&mut fenced);
             _ = is_counted.then(|| world.count(2));
             // Other volumes' readings show the store that the mesh answers.
-            world.answer_for_another_volume(2);
+            world.answer_for_another_volume(2, world.cell.reference());
             world.wait(SECOND / 4);
         }
         assert!(world.has_head(2), "{is_counted}");
@@ -251,4 +253,16 @@ fn a_store_with_no_room_for_the_next_checkpoint_is_not_counted() {
             assert_eq!(fault, lacks.filter(|_| has_owner).and(Some(Unfitness::DiskIsFull)));
         }
     }
+}
+
+#[test]
+fn the_answers_of_another_cell_get_no_store_counted() {
+    let mut world = World::new(3, 0);
+    let _owner = world.filled();
+    world.is_mesh_silent = true;
+    world.wait(2 * SECOND);
+    world.answer_for_another_volume(0, CellRef { id: CellId([9; 32]), ..world.cell.reference() });
+    assert_eq!(world.count(0), Some(Shortfall::Unusable));
+    world.is_mesh_silent = false;
+    assert_eq!(world.count(0), None);
 }

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 use tallyguard_copies::{Completes, FilePiece, FromStore, Shortfall, ToStore};
 use tallyguard_layout::{FileName, Needs};
+use tallyguard_protocol::cell::CellRef;
 use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::head_reader::{HeadReading, ReadHead, StoreRefusal};
@@ -215,8 +216,11 @@ impl World {
         }
     }
 
-    pub fn answer_for_another_volume(&mut self, store: usize) {
-        let reading = HeadReading { volume: VolumeId([0; 16]), ticket: 0, head: ReadHead::Unborn };
+    pub fn answer_for_another_volume(&mut self, store: usize, cell: CellRef) {
+        let other = self.manifest_in(cell, "another", 0, SPACE);
+        let volume = *self.lost.insert(other.volume.id());
+        self.connect(store, LinkPeer::Program(other.into()));
+        let reading = HeadReading { volume, ticket: 0, head: ReadHead::Unborn };
         self.fleet.give_reading(self.now, store, reading);
     }
 
@@ -262,9 +266,13 @@ impl World {
     }
 
     pub fn manifest(&self, volume: &str, machine: u64, space: u64) -> ProgramPeer {
+        self.manifest_in(self.cell.reference(), volume, machine, space)
+    }
+
+    fn manifest_in(&self, cell: CellRef, volume: &str, machine: u64, space: u64) -> ProgramPeer {
         let (origin, group) =
             (self.cell.body.rules.origin(), self.bed.group(self.group.1, &self.group.0));
-        let manifest = Testbed::program_manifest(origin, self.cell.reference(), volume);
+        let manifest = Testbed::program_manifest(origin, cell, volume);
         let credentials = self.bed.launch(machine, Testbed::with_copies(manifest, group, space));
         let (identity, volume) =
             (credentials.identity(), CopiedVolume::of_launch(&credentials).unwrap());
