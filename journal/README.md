@@ -189,6 +189,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Passes over a store's volumes](passes-over-volumes.md) | How does a store with 20,000 volumes go on answering? |
 | | [Units and pinned images](units.md) | How does a program outlast its host's upgrade, and how is the guide tested under systemd? |
 | | [The scrub](scrub.md) | How often can a store hash its files? |
+| | [Telling links from restores](telling-links-from-restores.md) | How does a store know whether a segment was only linked, or was written over? |
 | | [Large volumes in the benchmark](benchmark-large-volumes.md) | Why did the fleet run late when it cloned 100 MB? |
 | | [The benchmark's fleet](benchmark-fleet.md) | How do 40,000 volumes on one machine stay out of the figures? |
 | | [The targets on one machine](one-machine-targets.md) | What do quorum writes gain and cost beside the leader? |

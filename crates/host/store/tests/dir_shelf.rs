@@ -358,3 +358,15 @@ fn many_volumes_take_few_descriptors_and_the_last_still_notices_a_restore() {
     let standings = shelf.standings(VolumeOp::Open("label".into()));
     assert!(standings.contains(&(SEGMENT, FileStanding::Foreign)));
 }
+
+#[test]
+fn a_probe_reads_its_block_back() {
+    let bytes_read = || -> u64 {
+        let counts = fs::read_to_string("/proc/thread-self/io").unwrap();
+        counts.lines().find_map(|it| it.strip_prefix("rchar: ")).unwrap().parse().unwrap()
+    };
+    let root = tempfile::tempdir().unwrap();
+    let ((shelf, _), before) = (OpenShelf::at(root.path()), bytes_read());
+    shelf.0.run(&ShelfOp::Probe).unwrap();
+    assert!(bytes_read() - before >= 4096);
+}
