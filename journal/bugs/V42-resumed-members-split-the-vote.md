@@ -52,3 +52,7 @@ The shift showed that two other tests had passed by luck. One was [Y91](Y91-vote
 
 **Undone.** With that change, the simulator's long search for harmful delays found boots of 270 and 320 ms in 2 of 60 plots, which is over its limit.
 The cause was not traced, and the whole change was taken out, with its tests.
+[Y91](Y91-voters-on-uneven-links-kept-turning-requests-away.md)'s part of it has since passed that search alone, so the cause lies in the roll call or the election.
+
+**Why the read stays.** A member that votes before it has checked its log may lack an acked write, since its host can cut the file. So each call waits for a majority's reads, and no timer mends reads of 400 ms.
+Only a keeper that held the whole state in its memory would.
