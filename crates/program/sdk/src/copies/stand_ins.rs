@@ -50,6 +50,8 @@ struct StorePace {
     ticks_since_call: u8,
     /// For how many ticks in a row it has been absent or slow.
     late_ticks: u8,
+    /// It was so at the tick before. Stores whose disks are all slow say so moments apart, and a tick can fall between.
+    was_late: bool,
     /// The same for absent, since its last receipt.
     silent_ticks: u8,
 }
@@ -139,6 +141,7 @@ impl SpareCalls {
             let is_absent = !linked.contains(store)
                 || pace.owes_an_answer
                 || links.member(store).is_holder && (!pace.is_greeted || pace.paid < self.due);
+            pace.was_late = pace.late_ticks > 0;
             pace.late_ticks = count(pace.late_ticks, is_absent || pace.is_slow);
             pace.silent_ticks = count(pace.silent_ticks, is_absent);
             pace.ticks_since_call = count(pace.ticks_since_call, true);
@@ -169,7 +172,8 @@ impl SpareCalls {
             return true;
         }
         let holders = links.linked_holders();
-        let prompt: StoreSet = holders.iter().filter(|&it| self.pace(it).late_ticks == 0).collect();
+        let keeps_up = |&store: &u8| self.pace(store).late_ticks == 0 && !self.pace(store).was_late;
+        let prompt: StoreSet = holders.iter().filter(keeps_up).collect();
         let has_two_zones = links.span_two_zones(prompt);
         // If only one zone keeps up and the home says nothing, the owner's own link may be what is full.
         let is_at_fault = has_two_zones
