@@ -176,6 +176,9 @@ fn launch(args: &Args, mounted: Option<DevMount>) -> Result<(LaunchHelpers, Sign
         (None, volume) => sign(&mesh, args, volume.clone().unwrap_or_default())?,
     };
     run_copies::check_flags(&manifest, &args.copies, args.disk.as_deref())?;
+    if !args.verify {
+        run_copies::check_one_copy(&mesh, &manifest, args.timeout)?;
+    }
     let feed = run_copies::addresses(&mesh, &manifest, &args.machine)?;
     let stores = feed.iter().map(|it| (StoreAddresses::SETTING.into(), it.first.to_string()));
     let launcher = launcher.with(&Vec::from_iter(stores))?;

@@ -5,14 +5,17 @@ use crate::args::{CopiesArg, MachineArg};
 use crate::failure::Failure;
 use anyhow::Result;
 use std::path::Path;
+use std::time::Duration;
 use tallyguard_daemon::logging::say;
 use tallyguard_dev::DEV_SPACE;
 use tallyguard_ops::MeshDir;
 use tallyguard_ops::records::register::Register;
 use tallyguard_ops::stores::hosts::StoreHosts;
+use tallyguard_ops::stores::one_copy;
 use tallyguard_ops::stores::signing::{CopiesWanted, SpaceWanted};
 use tallyguard_protocol::group::Copies;
 use tallyguard_protocol::manifest::SignedManifest;
+use tallyguard_sdk::Code;
 
 /// What a `dev` mesh is to sign for `volume`.
 pub fn wanted(
@@ -54,6 +57,18 @@ pub fn check_disk(has_copies: bool, disk: Option<&Path>) -> Result<()> {
         _ => return Ok(()),
     };
     Err(Failure::usage(why).into())
+}
+
+/// The program itself refuses such a manifest, unless a recovery has lost the volume's first launch with copies.
+pub fn check_one_copy(mesh: &MeshDir, manifest: &SignedManifest, timeout: Duration) -> Result<()> {
+    let manifest = manifest.unverified();
+    if manifest.copies().is_none() && one_copy::has_been_left(mesh, manifest.volume_id()?, timeout)?
+    {
+        let why = "the volume's stores say that it has been given copies, but this manifest names none; \
+                   launch it with its new manifest, and remove this unit and its directory";
+        return Err(Failure::new(Code::VersionTooLow, why).into());
+    }
+    Ok(())
 }
 
 /// What tells a program with copies where its group's stores listen.

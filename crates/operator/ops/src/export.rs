@@ -3,10 +3,13 @@
 use crate::asking::gaps;
 use crate::cell::RULES;
 use crate::files::config::Name;
-use crate::files::document::{create_dir, exists, is_directory, list, parent, replace_file};
+use crate::files::document::{
+    Document, create_dir, exists, is_directory, list, parent, replace_file,
+};
 use crate::records::exported::EXPORTED;
 use crate::records::mesh_dir::{AUTHORITY, CELLS, CONFIG, MACHINES};
 use crate::records::register::Register;
+use crate::stores::one_copy::FirstGroups;
 use crate::stores::plan::{plan_path, store_manifest_path};
 use crate::volumes::redirects::REDIRECTS;
 use crate::{MeshDir, invalid};
@@ -30,6 +33,12 @@ pub fn export(mesh: &MeshDir, target: &Path, machines: &[Name]) -> Result<usize>
     replace_file(&target.join(EXPORTED), &[], false)?;
     // Tools that only look, and those of release 0.4, expect one.
     Register::create(target)?;
+    let has_stores = exists(&plan_path(&mesh.path))?;
+    if has_stores {
+        let path = FirstGroups::path(target);
+        create_dir(parent(&path))?;
+        FirstGroups::read(&mesh.path)?.replace(&path)?;
+    }
     let mut copies = BTreeSet::new();
     for file in &files {
         let copy = target.join(file.strip_prefix(&mesh.path)?);
@@ -43,7 +52,7 @@ pub fn export(mesh: &MeshDir, target: &Path, machines: &[Name]) -> Result<usize>
     for outdated in files_of_cells(target)?.into_iter().filter(|it| !copies.contains(it)) {
         fs::remove_file(&outdated).with_context(|| format!("cannot remove {outdated:?}"))?;
     }
-    Ok(files.len() + 2)
+    Ok(files.len() + 2 + usize::from(has_stores))
 }
 
 /// The config comes last, so that it lists no cell whose files are missing.

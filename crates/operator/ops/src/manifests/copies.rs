@@ -7,6 +7,7 @@ use crate::asking::leader::Leader;
 use crate::files::keys::check_may_sign;
 use crate::records::register::{Home, Register, RegisteredCopies, SignedCopies};
 use crate::stores::counting::NamedGroup;
+use crate::stores::one_copy::shows_copies;
 use crate::stores::plan::StorePlan;
 use crate::stores::signing::{CopiesWanted, GroupChooser, store_floors};
 use crate::stores::survey::StoreSurvey;
@@ -120,7 +121,7 @@ fn check_await_their_copies(survey: StoreSurvey, volumes: Vec<RegisteredCopies>)
         let count = count.unless_problem()?;
         let name = &count.volume.name;
         let statuses = || count.stores.iter().filter_map(|it| it.status.as_ref());
-        if statuses().any(|it| it.group.is_some()) || !count.has_data() {
+        if statuses().any(shows_copies) || !count.has_data() {
             return Err(invalid!("volume {name:?} has copies, and cannot go back to one"));
         }
         if count.holders().next().is_none() && !count.is_without_holder() {

@@ -8,6 +8,7 @@ pub mod counting;
 pub mod hosts;
 mod line;
 pub mod names;
+pub mod one_copy;
 pub mod outdated;
 pub mod plan;
 pub mod planner;
