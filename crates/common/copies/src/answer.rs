@@ -95,32 +95,35 @@ pub enum FromStore {
         cover: Option<Cover>,
     },
     /// The manifests of an offered volume, whose group no longer has the peer. To a boot, before the answer to
-    /// `Ask`, it is the [`ChangedZones`] of the boot's group or a [`LargerSpace`], which a launch of release 0.7 ignores.
+    /// `Ask`, it is the [`GroupNews`] of the boot's group or a [`LargerSpace`], which a launch of release 0.7 ignores.
     Superseded(Bytes),
     /// The answer to `AskReceipts`, in the order of its heads.
     Receipts(Vec<ReceiptReport>),
 }
 
-/// What a store's host knows of the groups that are planned to follow a boot's.
+/// What a store knows of a boot's group. The default is all that its silence may be taken for.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct ChangedZones {
-    /// For each zone, whether one of those has another machine there.
-    pub zones: [bool; COPIES],
-    /// The host's export is from before a recovery, so there may be more.
-    pub is_export_old: bool,
+pub struct GroupNews {
+    /// For each zone, whether a later group has another machine there.
+    pub changed_zones: [bool; COPIES],
+    /// The store has read the head since the boot asked, from a cell that its host's export lists. So it has missed no drain.
+    pub has_new_export: bool,
+    /// One bit for each revoked member, in the group's order.
+    pub revoked: u8,
 }
 
-impl ChangedZones {
-    /// One byte for each zone, and one for the export.
+impl GroupNews {
+    /// One byte for each zone, one for the export, and one for the revocations.
     pub fn encode(self) -> Bytes {
-        Bytes::from_iter(self.zones.into_iter().chain([self.is_export_old]).map(u8::from))
+        let flags = self.changed_zones.into_iter().chain([self.has_new_export]);
+        Bytes::from_iter(flags.map(u8::from).chain([self.revoked]))
     }
 
     /// None if the length is wrong.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let [zones @ .., is_export_old] =
-            <[u8; COPIES + 1]>::try_from(bytes).ok()?.map(|it| it != 0);
-        Some(Self { zones, is_export_old })
+        let [flags @ .., revoked] = <[u8; COPIES + 2]>::try_from(bytes).ok()?;
+        let [changed_zones @ .., has_new_export] = flags.map(|it| it != 0);
+        Some(Self { changed_zones, has_new_export, revoked })
     }
 }
 
@@ -129,7 +132,7 @@ impl ChangedZones {
 pub struct LargerSpace(pub u64);
 
 impl LargerSpace {
-    /// Its length tells it from [`ChangedZones`].
+    /// Its length tells it from [`GroupNews`].
     pub fn encode(self) -> Bytes {
         Bytes::from_iter(self.0.to_le_bytes())
     }

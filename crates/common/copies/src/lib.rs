@@ -19,7 +19,7 @@ mod receipts;
 mod request;
 
 pub use answer::{
-    ChangedZones, CopyStatus, Cover, FromStore, LargerSpace, LinkRefusal, Shortfall, Vacancy,
+    CopyStatus, Cover, FromStore, GroupNews, LargerSpace, LinkRefusal, Shortfall, Vacancy,
 };
 pub use receipts::{HeadPosition, ReceiptReport, ReceiptedRecords};
 pub use request::{Completes, FilePiece, ToStore};

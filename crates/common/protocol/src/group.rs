@@ -76,7 +76,7 @@ pub struct RecoveredHeadWord {
     pub is_content: bool,
     /// What it knows of later groups, as [`StoreGroup::zones_changed_by`] gives it.
     pub changed_zones: [bool; COPIES],
-    /// Its host's export is from before the recovery, so it may not know of a drain that the recovery has lost.
+    /// It has not said that its host's export is from after the recovery, so it may not know of a drain that the recovery has lost.
     pub is_export_old: bool,
 }
 
@@ -98,6 +98,19 @@ pub fn vouching_pairs(words: &[RecoveredHeadWord]) -> impl Iterator<Item = [Zone
                 word.is_content && (!has_changed || Bug::DrainedZoneCountsAsWhole.is_planted())
             })
     })
+}
+
+/// Takes revoked members for content, as their empty replacements would be, once every other member is.
+///
+/// `accused` has a bit for each member that a member calls revoked, both in the order of `words`. It takes the word of two zones.
+pub fn excuse_the_revoked(words: &mut [RecoveredHeadWord], accused: &[u8]) {
+    let is_revoked = |member: usize| {
+        let accusers = words.iter().zip(accused).filter(|it| it.1 >> member & 1 == 1);
+        BTreeSet::from_iter(accusers.map(|it| it.0.zone)).len() >= 2
+    };
+    if words.iter().enumerate().all(|(member, word)| word.is_content || is_revoked(member)) {
+        words.iter_mut().for_each(|word| word.is_content = true);
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]

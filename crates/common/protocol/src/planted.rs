@@ -179,6 +179,7 @@ pub enum Bug {
     RecoveredHeadNeedsOnlyReceipts,
     OneZonesProofIsOnlyAVote,
     UnreadLogProvesNothing,
+    UnaskedStoreHasTheExport,
     DrainedZoneCountsAsWhole,
     EmptyVolumeNamesNoGroup,
     OlderGroupMayClaim,

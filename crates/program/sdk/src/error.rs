@@ -129,7 +129,8 @@ pub enum Stall {
     /// A boot or a call of a volume with copies timed out, since stores in two zones did not give receipts for its state.
     #[error(
         "stores in two zones did not give receipts for the volume in time, or after a recovery not \
-         every store of two zones answered; see `tallyguard volume copies`"
+         every store of two zones answered; see `tallyguard volume copies`. After a recovery, give the \
+         hosts the new export, and name any that are gone for good to `tallyguard order revoke-machine`"
     )]
     TooFewStores,
     /// Too many earlier writes still wait for the disk or the mesh.

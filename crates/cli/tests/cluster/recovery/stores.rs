@@ -2,10 +2,11 @@
 
 use crate::copies::groups::drain;
 use crate::copies::mending::{await_equal_copies, await_metric, contents, shelf, write};
-use crate::copies::signing::{edit_config, json_of};
+use crate::copies::signing::{edit_config, json_of, sign};
 use crate::copies::{await_copies, destroy_host, kv_on, on_host, with_hosts};
 use crate::support::{Local, Program, Signal, copy_files, eventually, run, signal};
 use std::collections::BTreeMap;
+use tallyguard_sdk::Code;
 
 #[test]
 fn stores_keep_every_file_after_a_recovery_that_has_lost_writes() {
@@ -157,4 +158,50 @@ fn a_volume_whose_whole_record_was_lost_is_listed_with_no_copies() {
         json_of(&mesh, "volume copies --fewer-than 3")["volumes"].get(0).cloned()
     });
     assert_eq!((listed["state"].as_str(), listed["copies"].as_u64()), (Some("lost"), Some(0)));
+}
+
+#[test]
+fn a_manifest_with_one_copy_stays_refused_if_a_recovery_loses_the_first_launch_with_three() {
+    let mesh = with_hosts(3);
+    let [moved, waiting] = ["ledger", "waiting"].map(|volume| {
+        mesh.kv(volume, &mesh.scratch(volume)).booted().put("key", "live");
+        sign(&mesh, &format!("--volume {volume} --copies 3 --space 1GiB")).ok();
+        let mesh = &mesh;
+        move || {
+            let mut command = mesh.run_command("kv", volume, &mesh.scratch(volume));
+            Program::start(command.args(["--timeout", "3"]))
+        }
+    });
+    let flags =
+        ["--machine", "host-1", "--manifest", "manifests/ledger.manifest", "--disk", "ledger"];
+    run(mesh.command(&["volume", "seed"]).args(flags)).ok();
+    mesh.recover_from_old_logs(|| {
+        kv_on(&mesh, "ledger", 1).put("key", "deleted");
+        await_copies(&mesh, "ledger", 3);
+    });
+    let hosts = mesh.local.hosts();
+    hosts.iter().for_each(|host| host.kill());
+    moved().refused("unavailable", 3);
+    hosts.iter().for_each(|host| host.start().unwrap());
+    (0..3).for_each(|it| _ = await_metric(&mesh, it, r#"volumes{state="frozen"}"#, |n| n == 1));
+    moved().refused("version_too_low", Code::VersionTooLow.exit_code().into());
+    assert_eq!(waiting().booted().get("key").unwrap(), "live");
+}
+
+#[test]
+fn a_volume_with_a_host_gone_in_each_zone_boots_after_a_recovery_once_those_are_revoked() {
+    let mesh = with_hosts(6);
+    write(&mesh, 0);
+    await_copies(&mesh, "ledger", 3);
+    let names = json_of(&mesh, "volume homes ledger")["homes"].take();
+    let is_home = |host: &usize| names.as_array().unwrap().contains(&format!("host-{host}").into());
+    let (homes, spares): (Vec<_>, Vec<_>) = (0..6).partition(is_home);
+    spares.iter().for_each(|&spare| mesh.local.hosts()[spare].kill());
+    mesh.recover_from_old_logs(|| ());
+    let mut boot = on_host(&mesh, "kv", "ledger", homes[0]);
+    Program::start(boot.args(["--timeout", "2"])).refused("unavailable", 3);
+    for spare in spares {
+        json_of(&mesh, &format!("order revoke-machine host-{spare} --yes"));
+    }
+    assert_eq!(kv_on(&mesh, "ledger", homes[0]).get("0").unwrap(), "0".repeat(200));
 }

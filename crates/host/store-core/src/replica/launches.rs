@@ -9,7 +9,7 @@ use crate::surroundings::Surroundings;
 use crate::wake::NextWake;
 use std::sync::Arc;
 use std::time::Duration;
-use tallyguard_copies::{FromStore, LargerSpace, LinkRefusal, Shortfall, ToStore};
+use tallyguard_copies::{FromStore, GroupNews, LargerSpace, LinkRefusal, Shortfall, ToStore};
 use tallyguard_layout::{FileKind, Needs, counter_of};
 use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::ids::{Digest, OwnerId, PublicKey};
@@ -30,6 +30,8 @@ pub(super) struct LinkedLaunch {
     pub manifest: Arc<CopiedVolume>,
     claim: Option<StatedClaim>,
     question: Option<BootQuestion>,
+    /// From its question until its claim, the reading after that question, and what it was last told of its group.
+    pub news: Option<(FreshReading, Option<GroupNews>)>,
     /// The files that it may be reading, and when they may go.
     pub pin: Option<(Needs, Duration)>,
     pub watch: Option<Watcher>,
@@ -109,6 +111,7 @@ impl Replica {
             manifest,
             claim,
             question,
+            news: None,
             pin,
             watch,
             knows_the_holder,
@@ -194,13 +197,14 @@ impl Replica {
                 let look = self.looks.want();
                 caller.watch.iter_mut().for_each(|it| it.note_boot(now));
                 caller.question = Some(BootQuestion { head, reading, look, told: None });
+                caller.news = Some((reading, None));
                 caller.pin = self.files.find(head).map(|needs| (needs, now + PIN_PATIENCE));
                 let space = self.manifests.latest().space();
                 if space > caller.manifest.space() {
                     around.send(link, FromStore::Superseded(LargerSpace(space).encode()));
                 }
                 self.mending.hurry();
-                self.show_later_groups(link, &self.launches[&link].manifest, around);
+                self.tell_group_news(around);
             }
             (ToStore::Claimed { epoch }, None) => {
                 let named = self.heads.trusted().map(|it| (it.epoch, it.owner));
@@ -209,6 +213,7 @@ impl Replica {
                     (!is_named).then(|| self.heads.want_unless(can_wait, &caller.manifest));
                 caller.claim = Some(StatedClaim { epoch, awaits, acked: None, told: None });
                 (caller.question, caller.watch, caller.knows_the_holder) = (None, None, true);
+                caller.news = None;
                 let launch = caller.launch;
                 self.launches
                     .values_mut()
@@ -323,6 +328,7 @@ impl Replica {
     }
 
     pub(super) fn answer_boots(&mut self, around: &mut Surroundings, wake: &mut NextWake) {
+        self.tell_group_news(around);
         // No head could change the answer of a spare that has no files.
         let is_ready = |it: &BootQuestion| {
             (self.heads.has(it.reading) || self.is_empty_spare()) && self.looks.has(it.look)

@@ -8,10 +8,11 @@ use super::{DiskTask, Replica};
 use crate::surroundings::Surroundings;
 use crate::{LinkNumber, VolumeOp};
 use std::collections::btree_map::{BTreeMap, Entry};
-use tallyguard_copies::{ChangedZones, FromStore};
+use tallyguard_copies::{FromStore, GroupNews};
 use tallyguard_layout::block::HEADER_LEN;
 use tallyguard_layout::{FileName, Listed, Witness, counter_of};
 use tallyguard_protocol::copied_volume::CopiedVolume;
+use tallyguard_protocol::group::COPIES;
 use tallyguard_protocol::ids::{Digest, Hash};
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::Record;
@@ -104,32 +105,34 @@ impl Replica {
         }
     }
 
-    /// A recovery may have lost writes that a later group took, so the boot must know where that one differs.
-    pub(super) fn show_later_groups(
-        &self,
-        link: LinkNumber,
-        own: &CopiedVolume,
-        around: &mut Surroundings,
-    ) {
-        let changed = self.changed_zones(own, around);
-        if changed != ChangedZones::default() {
-            around.send(link, FromStore::Superseded(changed.encode()));
+    /// A recovery may have lost writes that a later group took, so each boot must know where that one differs. It may
+    /// also be waiting for the host's new export, or for a revocation. Call it before any answer to a boot.
+    pub fn tell_group_news(&mut self, around: &mut Surroundings) {
+        for (&link, launch) in &mut self.launches {
+            let Some((reading, told)) = &mut launch.news else { continue };
+            // Only a reading shows the store that the cell has been recovered.
+            let has_read = self.heads.has(*reading) || Bug::UnaskedStoreHasTheExport.is_planted();
+            let news = GroupNews {
+                changed_zones: changed_zones(&launch.manifest, self.manifests.latest(), around),
+                has_new_export: has_read && !around.is_export_old,
+                revoked: (launch.manifest.group().machines().enumerate())
+                    .map(|(at, (_, machine))| u8::from(around.is_revoked(machine)) << at)
+                    .sum(),
+            };
+            if told.replace(news) != Some(news) {
+                around.send(link, FromStore::Superseded(news.encode()));
+            }
         }
     }
+}
 
-    /// A boot or a renewal may be waiting for the host's new export.
-    pub fn show_later_groups_again(&self, around: &mut Surroundings) {
-        for (&link, launch) in self.launches.iter().filter(|it| !it.1.is_owner()) {
-            let changed = self.changed_zones(&launch.manifest, around);
-            around.send(link, FromStore::Superseded(changed.encode()));
-        }
-    }
-
-    fn changed_zones(&self, own: &CopiedVolume, around: &Surroundings) -> ChangedZones {
-        let (group, latest) = (own.group(), self.manifests.latest().group());
-        let signed = (latest.number > group.number).then(|| group.zones_changed_by([latest]));
-        let planned = around.changed_zones.get(&own.group_id().hash).copied();
-        let zones = planned.or(signed).unwrap_or_default();
-        ChangedZones { zones, is_export_old: around.is_export_old }
-    }
+fn changed_zones(
+    own: &CopiedVolume,
+    latest: &CopiedVolume,
+    around: &Surroundings,
+) -> [bool; COPIES] {
+    let (group, latest) = (own.group(), latest.group());
+    let signed = (latest.number > group.number).then(|| group.zones_changed_by([latest]));
+    let planned = around.changed_zones.get(&own.group_id().hash).copied();
+    planned.or(signed).unwrap_or_default()
 }

@@ -18,7 +18,7 @@ impl StoreCore {
     /// and after the briefing that ends this.
     pub fn set_export_is_old(&mut self, is_old: bool) {
         if std::mem::replace(&mut self.around.is_export_old, is_old) != is_old {
-            self.volumes.values().for_each(|it| it.show_later_groups_again(&mut self.around));
+            self.volumes.values_mut().for_each(|it| it.tell_group_news(&mut self.around));
         }
     }
 }

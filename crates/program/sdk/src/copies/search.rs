@@ -17,9 +17,11 @@ use crate::disk::DiskReply;
 use crate::{Error, Refusal, Stall};
 use bytes::Bytes;
 use std::collections::BTreeMap;
-use tallyguard_copies::{ChangedZones, FromStore, LargerSpace, LinkRefusal, Shortfall, ToStore};
+use tallyguard_copies::{FromStore, GroupNews, LargerSpace, LinkRefusal, Shortfall, ToStore};
 use tallyguard_layout::{Listed, Needs, counter_of};
-use tallyguard_protocol::group::{RecoveredHeadWord, ZoneIndex, vouching_pairs};
+use tallyguard_protocol::group::{
+    RecoveredHeadWord, ZoneIndex, excuse_the_revoked, vouching_pairs,
+};
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::planted::Bug;
 
@@ -35,8 +37,8 @@ pub(super) struct HeadSearch {
     /// What each store has said on its present link.
     standings: BTreeMap<u8, StoreStanding>,
     fetches: Vec<(Listed, RangeRead)>,
-    /// What each store's host knows of the groups that follow this launch's.
-    changed_zones: BTreeMap<u8, ChangedZones>,
+    /// By store. One of release 0.7 has none to give.
+    news: BTreeMap<u8, GroupNews>,
     /// Each knows of a manifest with more space than this launch's.
     pub with_more_space: StoreSet,
     disputes: Disputes,
@@ -71,7 +73,7 @@ impl HeadSearch {
             is_recovered,
             standings: BTreeMap::new(),
             fetches: Vec::new(),
-            changed_zones: BTreeMap::new(),
+            news: BTreeMap::new(),
             with_more_space: StoreSet::default(),
             disputes: Disputes::default(),
             is_fetching: false,
@@ -86,7 +88,7 @@ impl HeadSearch {
 
     pub fn link_down(&mut self, link: StoreLinkId) {
         self.standings.remove(&link.store);
-        self.changed_zones.entry(link.store).and_modify(|it| it.is_export_old = false);
+        self.news.entry(link.store).and_modify(|it| it.has_new_export = false);
         self.fetches.retain(|fetch| fetch.1.link != link);
         self.disputes.link_down(link);
     }
@@ -105,10 +107,8 @@ impl HeadSearch {
             FromStore::Superseded(ref space) if LargerSpace::decode(space).is_some() => {
                 return self.with_more_space.set(store, true);
             }
-            FromStore::Superseded(ref zones) => {
-                return self
-                    .changed_zones
-                    .extend(ChangedZones::decode(zones).map(|it| (store, it)));
+            FromStore::Superseded(ref news) => {
+                return self.news.extend(GroupNews::decode(news).map(|it| (store, it)));
             }
             _ => return,
         };
@@ -204,20 +204,17 @@ impl HeadSearch {
             StoreStanding::Lacks(why) => matches!(why, Nothing | Behind | Damaged | Spare),
             StoreStanding::Holds(_) | StoreStanding::Spoiled => true,
         });
-        let changed = |store| self.changed_zones.get(&store).copied().unwrap_or_default();
-        let word = |zone, store| RecoveredHeadWord {
-            zone,
+        let mut stores = Vec::from_iter(links.all().iter());
+        stores.sort_by_key(|&store| links.member(store).place);
+        let news = |store| self.news.get(&store).copied().unwrap_or_default();
+        let mut words = Vec::from_iter(stores.iter().map(|&store| RecoveredHeadWord {
+            zone: ZoneIndex::ALL[usize::from(links.member(store).zone)],
             is_content: content.contains(store),
-            changed_zones: changed(store).zones,
-            is_export_old: changed(store).is_export_old,
-        };
-        let words = ZoneIndex::ALL.into_iter().flat_map(|zone| {
-            links
-                .those(|it| usize::from(it.zone) == zone.get())
-                .iter()
-                .map(move |store| word(zone, store))
-        });
-        vouching_pairs(&Vec::from_iter(words)).next().is_some()
+            changed_zones: news(store).changed_zones,
+            is_export_old: !news(store).has_new_export,
+        }));
+        excuse_the_revoked(&mut words, &Vec::from_iter(stores.iter().map(|&it| news(it).revoked)));
+        vouching_pairs(&words).next().is_some()
     }
 
     fn fetch(&mut self, files: &CheckedFiles, links: &mut GroupLinks) {
