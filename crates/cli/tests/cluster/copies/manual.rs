@@ -218,11 +218,12 @@ fn a_host_is_drained_and_a_volume_is_given_copies() {
     assert_says(&printed, &[&format!(r#""value":"{acked}""#)]);
 
     operator.shell("cp manifests/account-1.manifest manifests/old.manifest");
+    operator.shell("cp -r host-1/{account-1,old}");
     operator.turn_to(PAGE, "Give an existing volume copies").rest();
     let printed = operator.shell(
         r#"ssh $home systemctl stop tallyguard-store
         echo '{"op": "get", "key": "balance"}' | on host-23 account-1
-        mv host-1/{account-1,old}; kv host-1 old || true"#,
+        test -e host-1/account-1 || kv host-1 old || true"#,
     );
     assert_says(&printed, &[r#""value":"100""#, r#""error":"stale""#]);
 }
