@@ -22,6 +22,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [The last sound copy](the-last-sound-copy.md) | When may an owner let go of the files or the memory that a new file replaces? |
 | | [The disk as a witness](disk-as-witness.md) | How does a program notice that the mesh has lost writes, with no false alarm? |
 | | [A directory in a container](directories-in-containers.md) | How does a launch know that the machine has replaced what is bound? |
+| | [Why the new limits stay](the-new-limits.md) | Which of the limits of 0.8 were tried, and which cannot be fixed? |
 | | [Proving the last ack](proof-of-the-last-ack.md) | How does a disk show that a recovery has lost only its last write? |
 | | [Taking over from a busy owner](busy-takeover.md) | How does a claim win against an owner that never stops writing? |
 | | [Damage under an owner](damage-under-an-owner.md) | How does an owner notice a write to a log that it is writing too? |
