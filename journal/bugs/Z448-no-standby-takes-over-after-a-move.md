@@ -1,6 +1,6 @@
 # No standby takes over after some moves
 
-Status: open after a move to a cell that was once recovered. The drained cell is fixed.
+Status: fixed. The once-recovered cell needs the old cell to be at level 8.
 Found by: a tester of the core
 
 **How it shows.** A volume moved to a cell that had once been recovered. With its owner's host and one spare down, no launch could boot. And after a
@@ -13,8 +13,14 @@ cell was drained and stopped, standbys still said that they were ready, and neve
 beat, so they still asked the stopped cell. They now follow the hint too, at one reading for each volume. The tests are
 `a_waiting_standby_looks_for_its_volume_when_its_cell_is_drained` and `it_follows_its_volumes_out_of_a_drained_cell_before_that_stops`.
 
-**What is open.** A boot sees the same record after an ordinary move as after `order resend --delivered`, which puts back an old record with its old
-owner. These were weighed, and none was built:
+**Fix of the once-recovered cell.** From level 8, the old cell writes the destination's generation into the upper 16 bits of the move's number. A record predates a recovery only if both
+its counter and that number do. A resend keeps the number, so what it puts back still predates the recovery that lost it. A record with no owner, or one that predates its old cell's own recovery, gets no such
+number, so [Z421](Z421-a-move-forgot-a-recovery.md) stays fixed. Every release asks of the number only that it rises, so no frame or state changes.
+
+**Cost.** Such a volume's replies are up to two bytes longer, and `events` asks every cell for it. Programs of 0.7 still need two whole zones. A volume's 65,536th move reads as a generation, which matters only beside a resend below level 8.
+
+**Other ideas.** A boot saw the same record after an ordinary move as after `order resend --delivered`, which puts back an old record with its old
+owner. These were weighed, and not built:
 
 | Idea | What stands against it |
 |---|---|
@@ -22,11 +28,8 @@ owner. These were weighed, and none was built:
 | Clear the owner in a resend, from level 8 | A boot cannot see the level, or whether the resend came before it. |
 | Have the owner jump to a counter of the new generation | A successor's claim jumps to the same counters. |
 | Have a standby search while all stores are up, and remember that | A dormant standby does not learn of a plain move, and it would not help a boot. |
-| Have the owner claim again after such a move | This is sound, and the one to try. The cell must let an owner claim, from level 8. A renewal can also end a busy program, so it should wait for two whole zones and a pause in the writes. |
+| Have the owner claim again after such a move | This is sound, but an idle owner does not hear of the move. The cell must let an owner claim, from level 8. A renewal can also end a busy program, so it should wait for two whole zones and a pause in the writes. |
 | Mark the record until its next claim | It changes every program's frames. |
 
-**Expected to fail.** `known_issue_a_move_to_a_cell_that_was_once_recovered_makes_no_boot_need_two_whole_zones`.
-
-**What its tester tried.** The script of the drain passed, and that of the once-recovered cell still shows the open bug.
-
-**What its tester tried.** Not tried, for lack of time.
+**Tests.** `a_move_to_a_cell_that_was_once_recovered_makes_no_boot_need_two_whole_zones` in the simulator,
+`from_level_8_a_volume_does_not_predate_the_recoveries_that_its_new_cell_had_before_the_move` and `a_move_hides_no_recovery_of_the_cell_that_it_leaves`.

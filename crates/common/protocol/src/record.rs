@@ -14,6 +14,8 @@ pub const WINDOW: u64 = 1 << 14;
 pub const CLAIM_JUMP: u64 = WINDOW + 1;
 /// A counter's bits from here up hold the generation, so a recovery reuses no counter.
 pub const GENERATION_SHIFT: u32 = 48;
+/// The bits of [`Record::moves`] from here up hold a generation. See [`Record::moved`].
+const MOVES_GENERATION_SHIFT: u32 = 16;
 
 pub fn generation_of(counter: u64) -> u16 {
     (counter >> GENERATION_SHIFT) as u16
@@ -29,7 +31,7 @@ pub struct Record {
     pub epoch: u64,
     /// The highest security version that has claimed.
     pub security_version: u32,
-    /// How many times the volume has changed cells.
+    /// It rises whenever the volume changes cells, by one or more.
     pub moves: u32,
 }
 
@@ -47,6 +49,22 @@ impl Record {
     /// Whether a cell could have made this record. A counter only rises from its owner's epoch.
     pub fn is_sound(&self) -> bool {
         self.epoch <= self.counter
+    }
+
+    /// Whether a recovery that led to a cell of `generation` may have put this record back.
+    pub fn predates(&self, generation: u16) -> bool {
+        generation_of(self.counter).max((self.moves >> MOVES_GENERATION_SHIFT) as u16) < generation
+    }
+
+    /// The record as it leaves a cell of generation `from` for one of generation `to`. That cell's past recoveries
+    /// have lost nothing of this stay, so the move's number says so. A resend keeps the number.
+    pub fn moved(self, from: u16, to: u16) -> Self {
+        let is_current = self.owner.is_some() && !self.predates(from);
+        let moves = match is_current && self.predates(to) {
+            true => u32::from(to) << MOVES_GENERATION_SHIFT | u32::from(self.moves as u16),
+            false => self.moves,
+        };
+        Self { moves: moves.saturating_add(1), ..self }
     }
 
     /// Whether this record could have grown from `earlier`.

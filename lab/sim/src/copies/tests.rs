@@ -1,7 +1,6 @@
 //! Seeds, planted bugs, and takeovers whose times are simulated.
 
 mod groups;
-mod known_issues;
 mod lost_writes;
 mod pulses;
 mod renewals;

@@ -67,7 +67,7 @@ impl StateMachine {
                 Action::MoveById { .. }
                     if let VolumeState::Live(record) = self.volume_state(id) =>
                 {
-                    Some(self.next_move(id, record))
+                    Some(self.next_move(id, record, certificate))
                 }
                 Action::Resend { delivered_too: true, .. } => self.sent_before(id, certificate),
                 _ => self.sent_before(id, certificate).filter(|_| is_open),
@@ -130,13 +130,16 @@ impl StateMachine {
             VolumeState::Moved { to: went, .. } if went.route == to.lineage.route() => {
                 Ok(self.sent_before(volume.id(), to).filter(|_| is_in_transit))
             }
-            _ => Ok(Some(self.next_move(volume.id(), self.record_here(volume)?))),
+            _ => Ok(Some(self.next_move(volume.id(), self.record_here(volume)?, to))),
         }
     }
 
-    fn next_move(&self, volume: VolumeId, record: Record) -> Export {
-        let moves = record.moves.saturating_add(1);
-        Export::Live(Record { moves, ..record }, self.row(volume).binding)
+    fn next_move(&self, volume: VolumeId, record: Record, to: &CellCertificate) -> Export {
+        // The state's generation also rises with arrivals, which put no record back.
+        let own =
+            self.state.activation().map_or(self.state.generation, |it| it.unverified().generation);
+        let moved = record.moved(own, if self.state.level >= 8 { to.generation } else { 0 });
+        Export::Live(moved, self.row(volume).binding)
     }
 
     /// What this cell can send to `to` once more, without giving up anything.

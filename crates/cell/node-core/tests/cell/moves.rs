@@ -71,6 +71,33 @@ fn a_moved_volume_keeps_its_owner_and_its_program() {
     assert_eq!(b.record(abroad(owner), Command::Head), Record { moves: 1, ..record });
 }
 
+#[test]
+fn from_level_8_a_volume_does_not_predate_the_recoveries_that_its_new_cell_had_before_the_move() {
+    for (level, is_suspect) in [(7, true), (8, false)] {
+        let (mut a, mut b) = (Cell::found_at(level, 3, 0), Cell::found(3, 1));
+        let (owner, _) = a.written_volume("v");
+        b.recover(&[0, 1, 2, 3]).unwrap();
+        a.order(move_to(b.charter(), named(&a, &["v"]))).unwrap();
+        deliver(&mut a, &mut b).unwrap();
+        let arrived = b.record(abroad(owner), Command::Head);
+        assert_eq!(arrived.predates(b.charter().generation()), is_suspect);
+        assert!(arrived.owner.is_some() && arrived.predates(b.charter().generation() + 1));
+    }
+}
+
+#[test]
+fn a_move_hides_no_recovery_of_the_cell_that_it_leaves() {
+    let (_, owned) = Cell::found(3, 0).written_volume("v");
+    let ownerless = Record { owner: None, ..owned };
+    assert!(owned.moved(1, 2).predates(1) && ownerless.moved(0, 2).predates(1));
+    let round_trip = [(0, 2), (2, 0), (0, 1), (1, 3)];
+    round_trip.into_iter().fold(owned, |record, (from, to)| {
+        let moved = record.moved(from, to);
+        assert!(moved.moves > record.moves && !moved.predates(to));
+        moved
+    });
+}
+
 /// Expected to fail: the old cell cannot know that the volume never arrived, so it cannot take it back.
 #[test]
 #[should_panic = "neither cell served the volume"]

@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 use tallyguard_protocol::group::StoreGroup;
 use tallyguard_protocol::ids::VolumeId;
-use tallyguard_protocol::record::{VolumeState, generation_of};
+use tallyguard_protocol::record::VolumeState;
 
 /// Few enough that their heads are still fresh when the stores are asked.
 const VOLUMES_AT_ONCE: usize = 64;
@@ -112,7 +112,7 @@ impl<'a> StoreSurvey<'a> {
         };
         Ok(match volume_state {
             VolumeState::Live(record) => {
-                let is_older = generation_of(record.counter) < cell.charter()?.generation();
+                let is_older = record.predates(cell.charter()?.generation());
                 CountedHead::Live { record, is_recovered: is_older || record.owner.is_none() }
             }
             VolumeState::Destroyed => CountedHead::Destroyed,

@@ -1,6 +1,6 @@
 //! Whether a recovery may have put a head back, so that a boot must look harder for the writes that it lost.
 
-use tallyguard_protocol::record::{Record, generation_of};
+use tallyguard_protocol::record::Record;
 
 #[derive(Default)]
 pub(super) struct RecoveredHeads {
@@ -26,9 +26,7 @@ impl RecoveredHeads {
         let has_lost_its_owner = head.epoch > 0 && self.owned != stay;
         // A record that was never claimed has no owner to lose, and a move hides its cell's generation.
         let may_have_left_a_successor = head.epoch == 0 && head.moves > 0;
-        has_lost_its_owner
-            || may_have_left_a_successor
-            || generation_of(head.counter) < self.generation
+        has_lost_its_owner || may_have_left_a_successor || head.predates(self.generation)
     }
 }
 

@@ -1,6 +1,6 @@
 //! Owners with copies that carry on after a recovery.
 
-use super::{holds, holds_only_without};
+use super::{FOR_GOOD, holds, holds_only_without};
 use crate::copies::story::PATIENCE;
 use crate::rng::ms;
 use tallyguard_copies::LinkRefusal;
@@ -125,5 +125,19 @@ fn a_sleeping_owner_does_not_hide_a_recovery_that_lost_its_successors_writes() {
             (Some(_), _) => Err("it has claimed again".into()),
             (None, ended) => Err(format!("it ended {ended:?}")),
         }
+    });
+}
+
+#[test]
+fn a_move_to_a_cell_that_was_once_recovered_makes_no_boot_need_two_whole_zones() {
+    super::groups::holds_on_six(&[], "", |world| {
+        let [first, second, _] = world.homes();
+        let owner = world.write_alone(first)?;
+        (world.mesh.record, world.mesh.generation) = (world.mesh.record.moved(0, 1), 1);
+        world.programs[owner].generation = Some(1);
+        world.write(owner)?;
+        world.stop_store(world.spare_beside(first), FOR_GOOD);
+        world.cut_power(first, FOR_GOOD);
+        world.boot(second).map(drop)
     });
 }
