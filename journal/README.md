@@ -71,6 +71,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Dormant records](dormant-records.md) | How do checkpoints and rejoins avoid the records that do not change? |
 | | [A surge](surges.md) | How do programs that write too much stay out of their neighbours' way? |
 | | [Carrying on](carrying-on.md) | How does a running owner outlive its cell's recovery? |
+| | [Dead ends](dead-ends.md) | When does a running program give its cell up, and exit? |
 | | [Slow voters](slow-voters.md) | When does a slow disk cost its vote, and how soon is a lost message sent again? |
 | | [The margin after a zone's loss](zone-margin.md) | How do the tools know where a spare must go? |
 | | [One group](one-group.md) | Should a cell run several Raft groups? |

@@ -32,3 +32,6 @@ would then drop true ones.
 
 **Also rejected, on paper.** Letting a second key fill the room, as the open test asks. A cell cannot tell that key from a second leaked one, and the honest key after it would have only its reserve.
 The test of many keys shows a way round: each new key has a share of its own, and six of them add the other cell's 4,096.
+
+**Nor can a move skip them.** A cell cannot tell an invented machine from a stolen one, so a move that left any revocation behind could serve a volume to a stolen machine. And a thief can fill any room that its key may use.
+So only the roots' word can free a place, and that is a new kind of order.

@@ -24,3 +24,6 @@ It also checks that the volume arrives whole after the recovery.
 
 **Why the stop stays.** The old cell sees the same silence whether the batch never arrived, or arrived and the new cell then acked writes. In the second case, serving the volume again rolls it back, and forks it
 once that cell is recovered. A round of asking first, as in a two-phase commit, only moves the moment: there is always a last message after which the old cell has let go. The tool's check is that round already.
+
+**Nor can a third party decide.** The operator cannot ask a closed cell either. Its logs do say whether the batch arrived, but reading them safely takes every step of a recovery, which is the remedy already.
+An arrival that acks nothing until the old cell confirms it has the same gap one message later. A lease would rest on clocks, which hosts control.

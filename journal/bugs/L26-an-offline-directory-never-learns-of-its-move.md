@@ -21,3 +21,8 @@ has the options. A directory notes the time only once its cells are tagged, so a
 Between two that have both moved, either may be the later, since a volume can go round: `known_issue_an_untagged_offline_directory_learns_of_a_second_move`.
 
 **What the tester of the latest fix tried, before any later mending.** Only read.
+
+**Why the entries alone cannot tell.** After A to B to A, one register says "in A, from B" and the other "in B, from A". After A to B to A to B they say the same, and the other is the later. Any further field in a shard
+shuts out the tools of release 0.4, which alone create volumes until the cells are tagged.
+
+**The fix left to try.** Keep the time in a file beside the shard, with the two cells that it describes, and order two moves only if both times still match their entries. That avoids X296. It was not built.

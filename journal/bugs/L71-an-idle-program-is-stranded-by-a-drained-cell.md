@@ -1,6 +1,6 @@
 # A program that was idle during a move is stranded once the old cell stops
 
-Status: fixed for a cell that is drained or retired; open if the old cell stops before the program has heard from it
+Status: fixed for a cell that is drained or retired, and a program exits once its host lacks the cell; open while a stopped cell is still in the config
 
 Found by: a tester of the operator's tools
 
@@ -20,6 +20,14 @@ The test is `an_idle_program_follows_its_volume_out_of_a_drained_cell`.
 
 **What remains.** A program of 0.5 or earlier, one that is paused or cut off until the cell has stopped, and one whose old cell dies after a move by name. A hint for every move would have all of a cell's
 idle programs ask each time, and relays would take the changing term for a recovery and resend what is under way. A heartbeat only shortens the window, and idle programs send nothing by design.
+
+**Such a program now exits once the cell is given up.** A relay that lacks a cell passes its hellos and queries to another. That cell's answer is a [dead end](../dead-ends.md), and after 25 s
+of silence the program exits with code 3, so that its unit starts it with the new manifest. The same ends a program whose volume has passed through a cell that its agent lacks.
+The test is `a_program_that_missed_its_move_exits_once_the_old_cell_is_given_up`. The cost is that a config which lacks a cell for over 25 s now restarts that cell's busy programs.
+
+**Why it cannot follow without the old cell.** Take two histories. In one, the volume moved from A to B, and A stopped. In the other, it moved to B and back while the program was idle, B was then broken into, and A is only cut off.
+B can show the same in both, the operator's order and A's signed batch included, since it did receive them. A program that follows in the first is captured in the second, and its volume forks.
+Only A's fresh word tells them apart. And while A is in the config, its silence is that of any outage, after which a program must go on.
 
 **Rejected, on paper.** Ending a program after a long silence, so that its unit starts it with the new manifest. It cannot tell this from an outage, after which it is promised to go on.
 Asking the other cells lets a compromised one capture it, as the model's `ProgramAsksAnyCell` shows.

@@ -21,3 +21,6 @@ a mounted file and a switched link ([X354](X354-a-relay-kept-dropped-seats.md)).
 **Test.** `a_copy_that_stalls_in_a_new_directory_is_at_work`.
 
 **What the tester of the latest fix tried, before any later mending.** Its script passes, and the changes were read. Two users were not tried.
+
+**Why the rest has no fix.** A relay that was not watching when the writer opened the file can learn of that writer only from a lease or from `/proc`, and the kernel refuses both to another user.
+Without them, a stalled copy and a finished, shorter config look the same for as long as the stall lasts, and P117 gives the second one second. A watch on the parent does not help: the copy can open the file before the relay has watched the new directory.

@@ -70,13 +70,13 @@ fn replace_agent(mesh: &Local, nodes: &[String], open_files: u32) -> (Process, S
     (agent, address)
 }
 
-fn start_relay(command: &mut Command) -> (Process, String) {
+pub fn start_relay(command: &mut Command) -> (Process, String) {
     let mut relay = Process::spawn(command);
     let address = relay.read_line().unwrap().strip_prefix("ready ").unwrap().to_owned();
     (relay, address)
 }
 
-fn point_programs_at(mesh: &Local, agent: &str) {
+pub fn point_programs_at(mesh: &Local, agent: &str) {
     let config = mesh.dir.join("tallyguard.toml");
     let text = std::fs::read_to_string(&config).unwrap();
     let quoted = |address: &str| format!("\"{address}\"");

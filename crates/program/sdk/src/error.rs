@@ -38,7 +38,9 @@ pub enum Error {
     #[error("a newer instance owns the volume; this one must stop")]
     Fenced,
     /// Exit, so that a supervisor launches the program again. This instance could not carry on, and has ended.
-    #[error("the cell has been recovered under a new identity; launch the program again")]
+    #[error(
+        "the cell has been recovered under a new identity, or this host no longer leads to it; launch the program again"
+    )]
     Recovered,
     /// Stop, and tell a person. The host or the deployment is wrong, and a retry will not help.
     #[error("{message}")]

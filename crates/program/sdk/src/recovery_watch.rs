@@ -6,6 +6,7 @@
 //! when a relay tells of another cell's recovery, or that its own has been drained and may soon stop.
 //! Anyone may have written a hint, so hints bring only a few requests, however often they change.
 
+use crate::instance::DeadEnd;
 use std::collections::BTreeMap;
 use tallyguard_protocol::activation;
 use tallyguard_protocol::cell::{CellCertificate, CellRef};
@@ -81,6 +82,12 @@ impl HintedGenerations {
     }
 }
 
+pub(crate) enum CellsFate {
+    /// The operator has activated a successor.
+    Recovered,
+    Doubtful(DeadEnd),
+}
+
 pub(crate) struct RecoveryWatch {
     cell: CellRef,
     generation: u16,
@@ -88,6 +95,8 @@ pub(crate) struct RecoveryWatch {
     is_hinted: bool,
     /// The last hint said so.
     pub is_drained: bool,
+    /// By the last hint, the relay has a node of this cell that answers queries.
+    is_offered: bool,
     ticks_since_news: u32,
     /// Ticks until another query may be sent.
     rest_left: u32,
@@ -101,6 +110,7 @@ impl RecoveryWatch {
             generation,
             is_hinted: false,
             is_drained: false,
+            is_offered: false,
             ticks_since_news: 0,
             rest_left: 0,
         }
@@ -128,6 +138,7 @@ impl RecoveryWatch {
             self.ticks_since_news = HINTED_TICKS;
         }
         (self.is_hinted, self.is_drained) = (is_later, hint.is_drained());
+        self.is_offered = hint.answers_hellos;
     }
 
     pub fn heard_reply(&mut self) {
@@ -155,11 +166,23 @@ impl RecoveryWatch {
         })
     }
 
-    /// Whether `answer` is the operator's word that a successor has been activated. An older key than
-    /// signed `launch`'s manifest may have been retired, and no boot would follow its word either.
-    pub fn shows_recovery(&self, answer: &[u8], launch: Identity<'_>) -> bool {
-        activation::verify_answer(answer, &launch.manifest.origin.authority)
-            .filter(|signed| signed.signer_serial() >= launch.signer_serial)
-            .is_some_and(|signed| signed.unverified().predecessors.contains(&self.cell.id))
+    /// The next relay may have another config, and says nothing of a cell that it lacks.
+    pub fn forget_the_offer(&mut self) {
+        self.is_offered = false;
+    }
+
+    /// What the answer to a query says of [`Self::cell`].
+    pub fn judge(&self, answer: &[u8], launch: Identity<'_>) -> Option<CellsFate> {
+        let signed = activation::verify_answer(answer, &launch.manifest.origin.authority)?;
+        let shown = signed.unverified();
+        if !shown.predecessors.contains(&self.cell.id) {
+            let is_another = shown.cell != self.cell.id && !self.is_offered;
+            return is_another.then_some(CellsFate::Doubtful(DeadEnd::OtherCell));
+        }
+        // An older key may have been retired, and no boot would follow its word either.
+        Some(match signed.signer_serial() >= launch.signer_serial {
+            true => CellsFate::Recovered,
+            false => CellsFate::Doubtful(DeadEnd::Successor),
+        })
     }
 }

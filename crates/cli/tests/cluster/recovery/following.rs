@@ -2,6 +2,7 @@
 
 use super::{assert_kept, load, three_nodes};
 use crate::copies::signing::edit_config;
+use crate::relays::{point_programs_at, start_relay};
 use crate::support::{
     BINARY, Local, Program, Signal, descendants, eventually, freeze, run, signal,
 };
@@ -304,8 +305,7 @@ fn assert_no_call_blames_the_majority(program: &mut Program) {
 }
 
 #[test]
-#[should_panic = "it has not learnt of the recovery"]
-fn known_issue_a_running_program_learns_of_a_recovery_under_an_older_key() {
+fn a_running_program_learns_of_a_recovery_under_an_older_key() {
     let mesh = three_nodes();
     sign_with_a_newer_key(&mesh);
     let mut running = launch_impatient(&mesh);
@@ -314,8 +314,7 @@ fn known_issue_a_running_program_learns_of_a_recovery_under_an_older_key() {
 }
 
 #[test]
-#[should_panic = "it has not learnt of the recovery"]
-fn known_issue_an_owner_that_has_been_idle_since_its_move_learns_that_it_needs_a_new_manifest() {
+fn an_owner_that_has_been_idle_since_its_move_learns_that_it_needs_a_new_manifest() {
     let mesh = Local::start(|options| {
         options.cells = vec![CellPlan::new(3, 0); 2];
         options.recovery = RecoveryRule::WithNewManifests;
@@ -330,14 +329,32 @@ fn known_issue_an_owner_that_has_been_idle_since_its_move_learns_that_it_needs_a
 }
 
 #[test]
-#[should_panic = "has been recovered"]
-fn known_issue_an_idle_owner_carries_on_when_the_cell_that_it_has_left_is_recovered() {
+fn an_idle_owner_carries_on_when_the_cell_that_it_has_left_is_recovered() {
     let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 0); 2]);
     mesh.sign_into("first", "kv", "");
     let mut idle = mesh.launch("first", "kv", "60").booted();
     mesh.move_away("kv");
     mesh.recover();
     assert_eq!(idle.get("key"), None);
+}
+
+#[test]
+fn a_program_that_missed_its_move_exits_once_the_old_cell_is_given_up() {
+    let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 0); 2]);
+    let (_agent, agent) = start_relay(&mut mesh.command(&["agent", "--listen", "127.0.0.1:0"]));
+    point_programs_at(&mesh, &agent);
+    mesh.sign_into("first", "kv", "");
+    let mut idle = mesh.launch("first", "kv", "60").booted();
+    idle.put("key", "value");
+    mesh.move_away("kv");
+    mesh.sign_into("second", "kv", "");
+    mesh.nodes().iter().for_each(|node| node.kill());
+    mesh.operator("cell give-up --cell main --lost --yes").ok();
+
+    let answer = idle.call(json!({"op": "get", "key": "key"}));
+    assert!(answer["message"].as_str().unwrap().contains("no longer leads to it"), "{answer}");
+    assert_eq!(idle.finish(), Some(3));
+    assert_eq!(mesh.launch("second", "kv", "60").booted().get("key").unwrap(), "value");
 }
 
 #[test]

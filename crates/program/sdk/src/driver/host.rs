@@ -156,7 +156,7 @@ impl Inbox {
 
     /// Says that what was sent may have been lost, as when a connection breaks.
     pub fn envelopes_lost(&self) {
-        step(&self.0, |state| state.instance.envelopes_lost());
+        step(&self.0, |state| state.envelopes_lost());
     }
 
     /// Has an owner look for damage to its files, and heal them. Call it every

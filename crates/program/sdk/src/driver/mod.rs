@@ -25,7 +25,7 @@ pub(crate) use turn::HeldTurn;
 use crate::disk::{DiskOp, Lane, News};
 use crate::instance::{BareInstance, Booted, Instance, Launch, Output, Purpose, Ticket};
 use crate::limits::MAX_LIVE;
-use crate::recovery_watch::{HintedGenerations, RecoveryWatch};
+use crate::recovery_watch::{CellsFate, HintedGenerations, RecoveryWatch};
 use crate::{Error, Options, check_process};
 use idle_alarm::IdleAlarm;
 use jobs::{JobThreads, LayerChores};
@@ -537,10 +537,19 @@ impl DriverState {
         else {
             return;
         };
-        if watch.shows_recovery(answer, credentials.identity()) {
-            self.replaced = self.recovery.take().map(Box::new);
-            self.instance.cell_recovered();
+        match watch.judge(answer, credentials.identity()) {
+            Some(CellsFate::Recovered) => {
+                self.replaced = self.recovery.take().map(Box::new);
+                self.instance.cell_recovered();
+            }
+            Some(CellsFate::Doubtful(sign)) => self.instance.note_dead_end(sign),
+            None => {}
         }
+    }
+
+    fn envelopes_lost(&mut self) {
+        self.recovery.iter_mut().for_each(RecoveryWatch::forget_the_offer);
+        self.instance.envelopes_lost();
     }
 
     fn take_hint(&mut self, envelope: Envelope<'_>) {

@@ -6,6 +6,7 @@
 
 use super::channel::{Heard, MeshChannel};
 use super::claimant::Claimant;
+use super::dead_end::DeadEnd;
 use super::owner_checks::OwnerChecks;
 use super::ownership::{Course, Ownership};
 use super::renewal::Renewal;
@@ -21,7 +22,7 @@ use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::Record;
 
 /// An owner that the mesh leaves unanswered for this long tells its disk.
-const SILENCE_TICKS: u8 = 10;
+pub(super) const SILENCE_TICKS: u8 = 10;
 
 enum Phase {
     Booting(Box<Claimant>),
@@ -52,8 +53,10 @@ pub(crate) struct BareInstance {
     pub(super) timeout_ticks: u64,
     /// A close does not time out before this tick, since its disk was still getting further.
     close_deadline: u64,
-    /// Those in which an owner has waited for the mesh, since its last answer.
+    /// Those in which it has waited for the mesh, since its last answer.
     unanswered_ticks: u8,
+    /// What it has been shown since that answer.
+    dead_end: Option<DeadEnd>,
 }
 
 impl BareInstance {
@@ -79,6 +82,7 @@ impl BareInstance {
             ticks: 0,
             timeout_ticks,
             unanswered_ticks: 0,
+            dead_end: None,
         }
     }
 
@@ -118,12 +122,15 @@ impl BareInstance {
         cell: CellRef,
         session: Result<Session, HandshakeError>,
     ) {
+        if let Some(sign) = session.as_ref().err().and_then(DeadEnd::shown_by) {
+            self.note_dead_end(sign);
+        }
         let result = match self.phase {
             Phase::Booting(_) => self.channel.handshake_done(cell, session),
             Phase::Owning if self.renewal.is_some() => {
                 self.channel.handshake_done(cell, session).or(Err(Error::Recovered))
             }
-            // An owner that follows a move is not ended by a host that shows it the wrong cell.
+            // An owner that follows a move is not ended at once by a host that shows it the wrong cell.
             Phase::Owning => self.channel.handshake_done(cell, session).or(Ok(())),
             Phase::Ended(_) => Ok(()),
         };
@@ -135,7 +142,7 @@ impl BareInstance {
             self.demand_confirmation();
         }
         let Some(heard) = self.channel.hear(frame) else { return };
-        self.unanswered_ticks = 0;
+        (self.unanswered_ticks, self.dead_end) = (0, None);
         let result = match &mut self.phase {
             Phase::Booting(claimant) => claimant.hear(heard, &self.channel).map(|claimed| {
                 if let Some(record) = claimed {
@@ -151,6 +158,10 @@ impl BareInstance {
     }
 
     fn hear_as_owner(&mut self, heard: Heard) -> Result<(), Error> {
+        if self.renewal.take_if(|it| it.is_needless(&heard, &self.channel)).is_some() {
+            // Its last advance may have gone to the old cell.
+            self.channel.resend_now();
+        }
         let Some(renewal) = &mut self.renewal else {
             return match self.ownership.hear(heard, &self.channel) {
                 Err(Error::Recovered) => self.begin_renewal(),
@@ -171,7 +182,8 @@ impl BareInstance {
         if !self.may_renew || has_heard || self.ownership.watermarks.destroy_sent {
             return Err(Error::Recovered);
         }
-        self.renewal = Some(Box::new(Renewal::begin()));
+        self.renewal =
+            Some(Box::new(Renewal::begin(self.channel.route(), self.renewal.as_deref())));
         Ok(())
     }
 
@@ -197,8 +209,12 @@ impl BareInstance {
 
     pub(super) fn tick(&mut self) {
         self.ticks += 1;
-        let waits = matches!(self.phase, Phase::Owning) && self.channel.awaits_an_answer();
+        let waits = self.is_running() && self.channel.awaits_an_answer();
         self.unanswered_ticks = self.unanswered_ticks.saturating_add(waits.into());
+        if self.dead_end.is_some_and(|it| self.unanswered_ticks >= it.patience(self.timeout_ticks))
+        {
+            self.end_once_healed(Error::Recovered);
+        }
         self.channel.tick();
         self.ownership.tick();
         if self.checks.hand_over() {
@@ -218,7 +234,20 @@ impl BareInstance {
     }
 
     pub(super) fn mesh_is_silent(&self) -> bool {
-        self.unanswered_ticks >= SILENCE_TICKS
+        self.booted.is_some() && self.unanswered_ticks >= SILENCE_TICKS
+    }
+
+    /// Whether it is an owner or a standby, which no timeout ends.
+    fn is_running(&self) -> bool {
+        match self.phase {
+            Phase::Booting(_) => self.purpose == Purpose::Standby && self.channel.has_heard,
+            Phase::Owning => true,
+            Phase::Ended(_) => false,
+        }
+    }
+
+    pub(super) fn note_dead_end(&mut self, sign: DeadEnd) {
+        self.dead_end = self.is_running().then_some(sign);
     }
 
     /// Fails unless the instance owns the volume and takes calls.
@@ -319,6 +348,7 @@ impl BareInstance {
 
     /// Sends what is due. A close, a destroy and a failure all wait for the storage to be idle.
     pub(super) fn send(&mut self, storage_is_idle: bool) {
+        self.renewal.iter_mut().for_each(|it| it.note_storage(storage_is_idle));
         let Self { phase, channel, outputs, .. } = self;
         let result = match phase {
             Phase::Booting(claimant) => {

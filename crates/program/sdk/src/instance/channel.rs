@@ -11,6 +11,7 @@ use tallyguard_protocol::cell::CellRef;
 use tallyguard_protocol::dating::MessageDate;
 use tallyguard_protocol::frame::{Answer, MAX_FRAME, Session};
 use tallyguard_protocol::handshake::HandshakeError;
+use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::{AlarmReason, Command, Record, Sender, VolumeState};
@@ -100,6 +101,10 @@ impl MeshChannel {
             prompt_resends: 0,
             has_heard: false,
         }
+    }
+
+    pub fn route(&self) -> Route {
+        self.cell.route
     }
 
     pub fn next_serial(&self) -> u64 {

@@ -8,6 +8,7 @@ mod backoff;
 mod bare;
 mod channel;
 mod claimant;
+mod dead_end;
 mod owner_checks;
 mod ownership;
 mod pulses;
@@ -48,6 +49,7 @@ mod survey;
 pub(crate) use bare::BareInstance;
 pub use calls::BacklogRule;
 pub(crate) use claimant::Claimant;
+pub use dead_end::DeadEnd;
 pub use layered::HeldState;
 pub use layers::{DoneJob, VolumeJob};
 pub use standby::StandbyState;
@@ -310,6 +312,12 @@ impl Instance {
     /// The operator has activated a successor of the cell that this instance talks to.
     pub fn cell_recovered(&mut self) {
         self.with_bare(BareInstance::cell_recovered);
+    }
+
+    /// Has an owner or a standby ask its cell, and end if that stays silent.
+    pub fn note_dead_end(&mut self, sign: DeadEnd) {
+        self.bare.note_dead_end(sign);
+        self.look_for_move();
     }
 
     /// Call it before [`Self::handshake_done`], if a successor of the identity that was asked for has answered.

@@ -29,7 +29,7 @@ impl ToldNews {
         if bare.ended().is_some() {
             return (!replace(&mut self.end, true)).then_some(News::Ended);
         }
-        let is_renewing = bare.renewal.is_some();
+        let is_renewing = bare.renewal.as_ref().is_some_and(|it| it.has_upset_the_storage());
         if !replace(&mut self.renewal, is_renewing) && is_renewing {
             return Some(News::Recovered);
         }

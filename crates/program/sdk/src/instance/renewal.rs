@@ -6,7 +6,7 @@
 //!
 //! | Stage | It waits for | And then |
 //! |---|---|---|
-//! | `Asking` | The successor's record | `Heard`, if that is this owner's to claim |
+//! | `Asking` | The successor's record | `Heard`, if that is this owner's to claim. The owner goes on as it was if its volume had left that cell. |
 //! | `Heard` | The search of the storage to begin | `Searching` |
 //! | `Searching` | Its end | `Claiming`, or `GivingUp` |
 //! | `Claiming` | The record | The owner goes on under its new epoch, if that is above every counter that it has taken. |
@@ -16,6 +16,7 @@ use super::Outputs;
 use super::channel::{Heard, MeshChannel};
 use super::ownership::Ownership;
 use crate::{Error, Refusal};
+use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::{Command, Record};
 
@@ -32,15 +33,37 @@ pub(super) struct Renewal {
     stage: RenewalStage,
     /// Only an answer to this request, or a later one, belongs to the stage. None until it is asked.
     since: Option<u64>,
+    /// The cell that was recovered.
+    route: Route,
+    /// Its storage may have dropped an append or sealed a proof out of turn, so only a new epoch can follow.
+    has_upset_the_storage: bool,
 }
 
 impl Renewal {
-    pub fn begin() -> Self {
-        Self { stage: RenewalStage::Asking, since: None }
+    pub fn begin(route: Route, earlier: Option<&Self>) -> Self {
+        let has_upset_the_storage = earlier.is_some_and(|it| it.has_upset_the_storage);
+        Self { stage: RenewalStage::Asking, since: None, route, has_upset_the_storage }
     }
 
     fn enter(&mut self, stage: RenewalStage) {
-        *self = Self { stage, since: None };
+        *self = Self { stage, since: None, has_upset_the_storage: true, ..*self };
+    }
+
+    pub fn note_storage(&mut self, is_idle: bool) {
+        self.has_upset_the_storage |= !is_idle;
+    }
+
+    /// Whether the disk must be told of the recovery. An idle one is left alone until the record has been heard.
+    pub fn has_upset_the_storage(&self) -> bool {
+        self.has_upset_the_storage
+    }
+
+    /// Whether the volume had left before the recovery, and its new cell still names this launch. A record in the
+    /// recovered cell will not do: a resend below level 8 puts back an owner that may have been fenced there.
+    pub fn is_needless(&self, heard: &Heard, channel: &MeshChannel) -> bool {
+        !self.has_upset_the_storage
+            && channel.route() != self.route
+            && heard.record.as_ref().is_ok_and(|record| channel.owns(record))
     }
 
     /// Whether anything rests on a word of the identity that it is talking to.

@@ -6,9 +6,9 @@ use tallyguard_protocol::activation::NotFollowed;
 use tallyguard_protocol::frame::{Answer, unverified_command};
 use tallyguard_protocol::handshake::HandshakeError;
 use tallyguard_protocol::record::{Command, Record, VolumeState};
-use tallyguard_sdk::Code;
-use tallyguard_sdk::instance::Purpose;
+use tallyguard_sdk::instance::{DeadEnd, Purpose};
 use tallyguard_sdk::testbed::Files;
+use tallyguard_sdk::{Code, Error, StandbyState};
 
 /// Gives the volume up at cell `from`, and returns what the other cell is to import.
 fn export(rig: &mut Rig, from: usize) -> VolumeState {
@@ -149,4 +149,69 @@ fn an_owner_that_sleeps_through_a_move_and_a_new_program_is_fenced() {
     rig.cells[1].sessions.open_request(&claim).unwrap().1.seal(Answer::WrongProgram, &mut reply);
     rig.instance(owner).receive(&reply);
     assert_eq!(rig.wait(owner, read).unwrap_err().code(), Code::Fenced);
+}
+
+#[test]
+fn an_owner_goes_on_in_its_epoch_when_the_cell_that_its_volume_has_left_is_recovered() {
+    for seed in 0..200 {
+        let mut rig = Rig::new(seed);
+        let mut life = Life::boot(&mut rig, 0, &[Content::new()]);
+        let steps = [(); 2].map(|()| rig.rng.random_range(0..60));
+        life.run(&mut rig, &[], steps[0]);
+        let is_idle = seed % 2 == 0;
+        if is_idle {
+            rig.rest();
+        }
+        let (epoch, record) = (rig.head().epoch, export(&mut rig, 0));
+        rig.cells[1].volumes.insert(VOLUME, record);
+        rig.instance(life.program).cell_recovered();
+        life.run(&mut rig, &[], steps[1]);
+        rig.rest();
+        match rig.instance(life.program).ended().cloned() {
+            None => {
+                rig.content(life.program).unwrap();
+                assert_eq!(life.acked(&rig), life.writes());
+                assert_eq!(rig.instance(life.program).epoch(), epoch);
+            }
+            Some(error) => assert!(!is_idle && error == Error::Recovered, "{error}"),
+        }
+        let legacy = life.legacy(&rig).unwrap();
+        Life::boot(&mut rig, 0, &legacy);
+    }
+}
+
+/// A resend below level 8 keeps the owner, which the recovered cell may have fenced.
+#[test]
+fn but_not_on_a_record_that_has_been_sent_back_to_the_recovered_cell() {
+    let mut rig = Rig::new(0);
+    let owner = rig.boot(0).unwrap();
+    rig.rest();
+    let resent = Record { moves: 2, ..rig.head() };
+    rig.cells[0].volumes.insert(VOLUME, VolumeState::Live(resent));
+    rig.instance(owner).cell_recovered();
+    assert_eq!(rig.content(owner), Err(Error::Recovered));
+}
+
+#[test]
+fn a_recovery_that_it_may_not_follow_ends_an_owner_or_a_standby_only_if_the_cell_stays_silent() {
+    let mut rig = Rig::new(0);
+    let owner = rig.boot(0).unwrap();
+    let standby = rig.launch(0, Purpose::Standby);
+    rig.run_until(|rig| {
+        (rig.instance(standby).standby_state() != StandbyState::Loading).then_some(())
+    });
+    let end_of_an_outage = |rig: &mut Rig, program| {
+        (0..1000).for_each(|_| rig.instance(program).tick());
+        rig.instance(program).ended().cloned()
+    };
+    rig.instance(owner).note_dead_end(DeadEnd::Successor);
+    rig.content(owner).unwrap();
+    rig.start_put(owner, "a", "1");
+    rig.settle();
+    rig.instance(owner).look_for_move();
+    for program in [owner, standby] {
+        assert_eq!(end_of_an_outage(&mut rig, program), None);
+        rig.instance(program).note_dead_end(DeadEnd::Successor);
+        assert_eq!(end_of_an_outage(&mut rig, program), Some(Error::Recovered));
+    }
 }
