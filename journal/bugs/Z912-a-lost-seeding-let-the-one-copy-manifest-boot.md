@@ -9,7 +9,7 @@ Found by: a tester of the core
 
 **Fix.** There are three guards, of which any one is enough.
 
-- The export lists the ids of the volumes that have been signed with copies. Once any cell has been recovered, `run` asks the stores before it launches such a volume with one copy. It refuses if one has a group or is frozen, or unless every store of two zones answers. Signing with `--copies 1` heeds a frozen store too.
+- The export lists the ids of the volumes that have been signed with copies. Once any cell has been recovered, `run` asks the stores before it launches such a volume with one copy. It refuses if one has a group or is frozen, or unless every store of two zones answers. Signing with `--copies 1` heeds a frozen store too. A store that has yet to list its volumes says that it is mending, and no longer that it has nothing.
 - The runbook disables the old unit, and removes the old directory.
 - It then uses up an order's number. The tools refuse logs that lack the last order, so no recovery can go back past it. This guard alone holds against a hostile host.
 

@@ -355,7 +355,9 @@ impl StoreCore {
                 self.with(volume, |it, around| it.count(link, head, None, around));
             }
             (Tool, ToStore::Count { volume, .. }) => {
-                let (lacks, status) = (Some(Shortfall::Nothing), None);
+                let why =
+                    if self.has_read_labels { Shortfall::Nothing } else { Shortfall::Mending };
+                let (lacks, status) = (Some(why), None);
                 self.around.send(link, FromStore::Counted { volume, lacks, status });
             }
             (Tool, ToStore::Survey { after }) => {

@@ -3,7 +3,9 @@
 use crate::world::*;
 use std::collections::VecDeque;
 use std::time::Duration;
+use tallyguard_copies::{FromStore, Shortfall, ToStore};
 use tallyguard_protocol::head_reader::{HeadReading, ReadHead};
+use tallyguard_protocol::ids::{Digest, VolumeId};
 use tallyguard_protocol::store_link::LinkPeer;
 use tallyguard_store_core::{
     CoreSettings, LinkNumber, MemoryShelf, Shelf, ShelfJob, ShelfOp, StoreCore, StoreInput,
@@ -92,6 +94,22 @@ fn restarted_store(volumes: usize) -> LoneStore {
     (store.jobs, store.longest_queue) = Default::default();
     store.give(StoreInput::Tick);
     store
+}
+
+#[test]
+fn a_restarted_store_denies_no_volume_until_it_has_read_its_labels() {
+    let (mut store, link) = (restarted_store(1), LinkNumber(9));
+    store.give(StoreInput::Accepted { link, peer: LinkPeer::Visitor });
+    for expected in [Shortfall::Mending, Shortfall::Nothing] {
+        let message = ToStore::Count { volume: VolumeId([7; 16]), head: Digest::EMPTY };
+        store.core.handle(store.now, StoreInput::Request { link, message });
+        let lacks = std::iter::from_fn(|| store.core.next_output()).find_map(|it| match it {
+            StoreOutput::Send { message: FromStore::Counted { lacks, .. }, .. } => lacks,
+            _ => None,
+        });
+        assert_eq!(lacks, Some(expected));
+        store.run_for(MILLISECOND);
+    }
 }
 
 #[test]

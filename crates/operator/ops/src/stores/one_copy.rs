@@ -57,17 +57,19 @@ pub fn has_been_left(mesh: &MeshDir, volume: VolumeId, timeout: Duration) -> Res
     let answers = in_parallel(group.machines(), |(_, machine)| {
         let mut visit =
             StoreVisit::open(&mesh.authority, hosts.with_key(machine)?, timeout).ok()?;
-        visit.count(&[(volume, Digest::EMPTY)]).ok()?.pop().map(|(_, status)| status)
+        visit.count(&[(volume, Digest::EMPTY)]).ok()?.pop()
     });
-    if answers.iter().flatten().flatten().any(shows_copies) {
+    if answers.iter().flatten().flat_map(|(_, status)| status).any(shows_copies) {
         return Ok(true);
     }
-    let has_looked = |status: &CopyStatus| {
-        !matches!(status.lacks, Some(Shortfall::Mending | Shortfall::Unusable))
+    // A status is of the store's own head, and not of the one that it was asked about.
+    let has_looked = |(lacks, status): &(_, Option<CopyStatus>)| {
+        let lacks = status.as_ref().map_or(*lacks, |it| it.lacks);
+        !matches!(lacks, Some(Shortfall::Mending | Shortfall::Unusable))
     };
     let words = group.machines().zip(&answers).map(|((zone, _), answer)| RecoveredHeadWord {
         zone,
-        is_content: answer.as_ref().is_some_and(|status| status.iter().all(has_looked)),
+        is_content: answer.as_ref().is_some_and(has_looked),
         changed_zones: plan.zones_changed_since(group),
         is_export_old: false,
     });
