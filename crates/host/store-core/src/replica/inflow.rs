@@ -87,6 +87,8 @@ impl Inflow {
 
     pub fn forget(&mut self, link: LinkNumber) {
         self.queue.retain(|it| it.0 != link);
+        // Nothing sweeps a hung disk's inflows.
+        self.queue.shrink_to_fit();
     }
 
     pub fn is_empty(&self) -> bool {
