@@ -22,7 +22,7 @@ With syncs of 0.2 s, [a load of 225 MB](bugs/Z273-a-large-sql-load-is-slow-on-sl
 
 | Cause | Change | The load then took |
 |---|---|---|
-| A segment of 2 MiB took three syncs. | Where one piece's append lasts two ticks, a segment is a 64th of the spare room, and an append gathers up to 32 pieces. | Over 75 s |
+| A segment of 2 MiB took three syncs. | Where one piece's append lasts two ticks, a segment is a 64th of the free room, up to 48 MiB, and an append gathers up to 32 pieces. | Over 75 s |
 | A spill that took a log's place was never hurried, since nothing was logged beside it. | It hurries while a write waits. | Not timed alone |
 | Each write of 2 or 4 MiB took a sync of its own. | A transaction's writes grow to 16 MiB while their acks take between a tick and an eighth of the timeout. | 49 to 58 s |
 
@@ -30,7 +30,8 @@ Release 0.6 took 28 s beside those runs. It never spilled, so it wrote no segmen
 
 With syncs of 1.5 s, rewriting 190 MiB took 56 s. Merges went at a piece a sync until writes had to wait for them. They now gather beside any long backlog, which made it 46 s.
 
-Larger segments need a larger reserve. But they are no larger than the volume's would be once it had filled that room. Volumes with copies keep their sizes, since stores take only short messages at once.
+Larger segments need a larger reserve. But they are no larger than the volume's would be once it had filled that room. A hidden quota makes that room seem far larger than it is: under one of 700 MiB, a volume
+made segments of 64 MiB, lacked their reserve, and was `too_large` at 368 MB. So the reserve now holds two such segments before they are made. Volumes with copies keep their sizes, since stores take only short messages at once.
 
 ## Memory
 

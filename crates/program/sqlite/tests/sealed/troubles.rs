@@ -219,6 +219,18 @@ fn an_interrupt_ends_that_wait() {
     );
 }
 
+/// A gate that waited for a second timeout would give the disk as the cause.
+#[test]
+fn a_backlog_that_stays_full_takes_one_timeout() {
+    let launch = Launch::waiting(TIMEOUT);
+    let stopped = launch.disk.files();
+    fill_the_backlog(&launch.volume);
+    let error = failure(&launch.db, "INSERT INTO t VALUES (2)");
+    drop(stopped);
+    assert_eq!(fate(&error), IN_DOUBT);
+    assert!(error.to_string().contains("earlier writes still wait"), "{error}");
+}
+
 #[test]
 fn an_integrity_check_ends_at_its_first_read_that_times_out() {
     let (mesh, disk) = (MemoryMesh::new(1), TroubledDisk::default());

@@ -14,10 +14,12 @@ impl LayerFiles {
     pub fn sums(&self, used: u64, store: &Store) -> SegmentSums {
         let frozen = store.frozen_sizes().map(|it| self.limits.sizes.most_spilled(it)).sum::<u64>();
         let unspilled = frozen.saturating_sub(self.pace.spilled() as u64);
-        SegmentSums { used, unspilled, ..self.room.sums }
+        let largest = self.room.sums.largest + self.room.for_long_segments();
+        SegmentSums { used, unspilled, largest, ..self.room.sums }
     }
 
     pub fn follow(&mut self, rule: &RoomRule, is_full: bool, store: &Store) {
+        self.room.follow_the_syncs(rule, self.pace.has_slow_syncs);
         self.room.follow(rule, is_full, store.frozen_bytes() as u64);
     }
 

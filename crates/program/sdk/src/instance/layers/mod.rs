@@ -299,8 +299,7 @@ impl LayerFiles {
         self.land(Lane::Background, store);
         let (file, place) = self.next_name(Lane::Background, acked);
         if self.spill.is_none() && self.may_continue_the_spill() {
-            let job =
-                store.next_spill(keys, file, self.room.segment_sizes(self.pace.has_slow_syncs))?;
+            let job = store.next_spill(keys, file, self.room.segment_sizes())?;
             self.spill = Some(SegmentBuild::new(job, file, place));
             self.serial = self.serial.wrapping_add(1);
         }
@@ -352,8 +351,7 @@ impl LayerFiles {
         if self.largest_merge() < u64::MAX {
             self.listing.look_at_readers();
         }
-        let (sizes, largest) =
-            (self.room.segment_sizes(self.pace.has_slow_syncs), self.largest_merge());
+        let (sizes, largest) = (self.room.segment_sizes(), self.largest_merge());
         if has_room && let Some(job) = store.next_merge(keys, file, sizes, largest) {
             self.merge = Some(SegmentBuild::new(job, file, place));
             self.room.note_step();

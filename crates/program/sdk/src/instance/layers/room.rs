@@ -13,6 +13,9 @@ const MOST_EXCESS_SHARE: u64 = 6;
 const READERS_SHARE: u64 = 32;
 /// A smaller fall of the capacity may be the file system's own.
 const LEAST_LOSS: u64 = 32 << 10;
+/// A long segment has up to a table and a half.
+const STEPS_A_TABLE: u64 = 4;
+const MOST_STEPS: u64 = 6;
 const SHORT_PAUSE_TICKS: u32 = 20;
 const LONGEST_PAUSE_TICKS: u32 = 3000;
 
@@ -34,6 +37,8 @@ pub(super) struct DiskRoom {
     pub sums: SegmentSums,
     shares: RunShares,
     bytes_an_entry: u64,
+    /// The size of the next segments, or 0 if they have their usual one.
+    long_segment: u64,
     /// The table spills at this size. This and the rest are the rule's last word.
     pub table_bytes: usize,
     capacity: u64,
@@ -57,6 +62,7 @@ impl DiskRoom {
             sums: SegmentSums::default(),
             shares: RunShares::default(),
             bytes_an_entry: 0,
+            long_segment: 0,
             table_bytes: limits.table_bytes,
             capacity: 0,
             lacks_reserve: false,
@@ -138,14 +144,24 @@ impl DiskRoom {
         }
     }
 
-    /// Each segment takes two or three syncs. So where those are slow, segments are as large as if the volume had
-    /// filled its spare room, which can well afford their share of the reserve.
-    pub fn segment_sizes(&self, has_slow_syncs: bool) -> SegmentSizes {
+    /// Each segment takes two or three syncs. So where those are slow, segments are about as large as if the volume
+    /// had filled its free room. Their size moves in steps, since the reserve follows it.
+    pub fn follow_the_syncs(&mut self, rule: &RoomRule, are_slow: bool) {
+        let (sizes, step) = (self.limits.sizes, self.limits.table_bytes as u64 / STEPS_A_TABLE);
+        let free = rule.capacity.saturating_sub(rule.segments.map_or(0, |it| it.used));
+        let bytes = (sizes.segment_for(free) / step.max(1)).min(MOST_STEPS) * step;
+        self.long_segment =
+            if are_slow && bytes > sizes.segment_for(self.sums.stored) { bytes } else { 0 };
+    }
+
+    /// The reserve holds the spill's and the merge's next long segment, and so meets a hidden quota before they do.
+    pub fn for_long_segments(&self) -> u64 {
+        2 * self.long_segment
+    }
+
+    pub fn segment_sizes(&self) -> SegmentSizes {
         let sizes = self.limits.sizes;
-        match has_slow_syncs {
-            true => SegmentSizes { least_segment: sizes.segment_for(self.spare) as usize, ..sizes },
-            false => sizes,
-        }
+        SegmentSizes { least_segment: sizes.least_segment.max(self.long_segment as usize), ..sizes }
     }
 
     fn roomy(&self) -> u64 {
