@@ -7,7 +7,7 @@ Found by: release 0.7's own list of known issues
 
 **Cause.** Only about 300 MiB were in use at any time. The C library keeps a heap for each thread, and each stayed as large as it had ever been.
 
-**Fix.** The heaps' free pages are given back after each 32 MiB of temporary data. `VACUUM` beside a sort of 1 GB then took about 400 MiB. [The journal](../sql-that-waits.md#memory) has the steps.
+**Fix.** The heaps' free pages are given back after each 32 MiB of temporary data. `VACUUM` beside a sort of 1 GB then took 308 MiB, in one run of a release build. [The journal](../sql-that-waits.md#memory) has the steps.
 
 **Test.** `sorts_on_several_threads_leave_no_heap_at_its_peak`.
 

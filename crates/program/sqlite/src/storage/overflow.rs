@@ -85,7 +85,7 @@ impl ScratchOverflow {
         }
         self.end = blocks_in(length) * BLOCK as u64;
         self.ahead.take();
-        while let Some((&last, _)) = blocks.iter().take(BLOCKS_A_PIECE).last() {
+        while let Some((&last, _)) = blocks.iter().take(BLOCKS_A_PIECE).next_back() {
             let piece = blocks.range(..=last);
             let piece =
                 piece.map(|(at, it)| (StoredPlace::First(*at), PlainBlock::unless_zero(it)));

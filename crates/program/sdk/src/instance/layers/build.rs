@@ -4,32 +4,13 @@
 //! Where a sync is slow however little it has, most of a segment then does.
 
 use super::job::{BuildPlace, VolumeJob, VolumeWork};
-use super::pace::PaceTime;
+use super::pace::{BuildHaste, PaceTime, SegmentAppend};
 use crate::disk::{DiskOp, Ends, FileName};
 use crate::segment::{BuiltSegment, JobId, JobPiece, SegmentJob};
 
 /// The most pieces in one append, if it is hurried and if it is gathered.
 const HURRIED_PIECES: usize = 4;
 const GATHERED_PIECES: usize = 32;
-
-/// How much of a segment shares a sync.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum BuildHaste {
-    /// One piece.
-    Calm,
-    /// Those that were sealed during the last append.
-    Hurried,
-    /// The append waits for more.
-    Gathering,
-}
-
-/// One that is outstanding.
-#[derive(Clone, Copy)]
-pub(super) struct SegmentAppend {
-    pub bytes: usize,
-    pub pieces: usize,
-    pub began: PaceTime,
-}
 
 pub(super) struct SegmentBuild {
     pub id: JobId,

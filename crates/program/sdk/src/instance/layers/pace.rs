@@ -3,7 +3,6 @@
 //! Bytes that have been spilled or merged earn the right to log bytes. Merges only keep the runs few and small,
 //! so no write waits for them until its call times out.
 
-use super::build::{BuildHaste, SegmentAppend};
 use crate::TICK;
 use std::time::Duration;
 
@@ -24,6 +23,25 @@ const SLOW_SYNC_TICKS: u32 = 2;
 /// When a write was queued, in the ticks of a [`WritePace`].
 #[derive(Clone, Copy, Default)]
 pub(crate) struct PaceTime(u32);
+
+/// How much of a segment shares a sync.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum BuildHaste {
+    /// One piece.
+    Calm,
+    /// Those that were sealed during the last append.
+    Hurried,
+    /// The append waits for more.
+    Gathering,
+}
+
+/// An append to a segment.
+#[derive(Clone, Copy)]
+pub(super) struct SegmentAppend {
+    pub bytes: usize,
+    pub pieces: usize,
+    pub began: PaceTime,
+}
 
 #[derive(Default)]
 pub(super) struct WritePace {
