@@ -183,7 +183,7 @@ fn a_manifest_with_one_copy_stays_refused_if_a_recovery_loses_the_first_launch_w
     hosts.iter().for_each(|host| host.kill());
     moved().refused("unavailable", 3);
     hosts.iter().for_each(|host| host.start().unwrap());
-    (0..3).for_each(|it| _ = await_metric(&mesh, it, r#"volumes{state="frozen"}"#, |n| n == 1));
+    (0..3).for_each(|it| await_metric(&mesh, it, r#"volumes{state="frozen"}"#, |n| n == 1));
     moved().refused("version_too_low", Code::VersionTooLow.exit_code().into());
     assert_eq!(waiting().booted().get("key").unwrap(), "live");
 }
