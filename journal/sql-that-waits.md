@@ -31,7 +31,18 @@ Release 0.6 took 28 s beside those runs. It never spilled, so it wrote no segmen
 With syncs of 1.5 s, rewriting 190 MiB took 56 s. Merges went at a piece a sync until writes had to wait for them. They now gather beside any long backlog, which made it 46 s.
 
 Larger segments need a larger reserve. But they are no larger than the volume's would be once it had filled that room. A hidden quota makes that room seem far larger than it is: under one of 700 MiB, a volume
-made segments of 64 MiB, lacked their reserve, and was `too_large` at 368 MB. So the reserve now holds two such segments before they are made. Volumes with copies keep their sizes, since stores take only short messages at once.
+made segments of 64 MiB, lacked their reserve, and was `too_large` at 368 MB. So the reserve now holds two such segments before they are made. That was not enough: [Z952](bugs/Z952-long-segments-cost-room-under-a-hidden-quota.md) is open. Volumes with copies keep their sizes, since stores take only short messages at once.
+
+## Cost on a quick disk
+
+These are seconds of a Python program's CPU, in three runs of release builds side by side, on a crowded machine. They show no difference beyond their noise.
+
+| | 0.7 | Now |
+|---|---|---|
+| 2,000 commits of a row | 0.38, 0.35, 0.42 | 0.30, 0.33, 0.23 |
+| 100 batches of 2,000 keys | 0.75, 1.06, 1.13 | 0.89, 1.04, 0.73 |
+| Loading 300 MB | 3.08, 2.88, 3.13 | 3.08, 3.16, 3.08 |
+| Sorting them | 4.79, 3.98, 5.25 | 5.10, 5.05, 5.01 |
 
 ## Memory
 

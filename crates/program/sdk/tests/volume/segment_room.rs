@@ -62,21 +62,21 @@ fn updates_that_outrun_merges_leave_room_for_the_reserve_within_twice_the_data()
     assert!(writer.peak < 1.85, "{}", writer.peak);
 }
 
-/// How many syncs follow each other while twelve tables are loaded, if each takes two ticks.
-fn syncs_in_a_row(capacity: Option<usize>) -> usize {
+/// Loads twelve tables on a roomy disk. Returns the owner too, and how many syncs have followed each other.
+fn load_with_syncs_of(ticks: usize) -> (Rig, usize, usize) {
     let mut rig = spilling_rig(0);
     // As in real volumes, a table has sixteen of the smallest segments.
     rig.options.spills = SpillLimits::scaled_to(TABLE_BYTES);
     rig.options.spills.sizes.least_segment = TABLE_BYTES / 16;
-    (rig.options.spills.sizes.piece, rig.capacity) = (TABLE_BYTES / 32, capacity);
+    (rig.options.spills.sizes.piece, rig.capacity) = (TABLE_BYTES / 32, Some(1000 * TABLE_BYTES));
     let (owner, mut syncs) = (rig.boot(0).unwrap(), 0);
     let value = "v".repeat(TABLE_BYTES / 64);
     for round in 0..24 {
-        let keys = (0..32).map(|key| format!("{round:02}{key:02}"));
+        let keys = (0..32).map(|key| format!("{key:02}{round:02}"));
         let last = keys.map(|key| rig.start_put(owner, &key, &value)).last().unwrap();
         while rig.instance(owner).outcome(&last).is_none() {
             while rig.step_where(|event| !matches!(event, Event::Sync(..))) {}
-            (0..2).for_each(|_| rig.instance(owner).tick());
+            (0..ticks).for_each(|_| rig.instance(owner).tick());
             let outstanding = rig.programs[owner].events.len();
             (0..outstanding)
                 .for_each(|_| _ = rig.step_where(|event| matches!(event, Event::Sync(..))));
@@ -85,13 +85,34 @@ fn syncs_in_a_row(capacity: Option<usize>) -> usize {
         rig.wait(owner, last).unwrap();
     }
     assert_eq!(rig.overflows, 0);
-    syncs
+    (rig, owner, syncs)
+}
+
+/// The quota shows only at the end of the load. It looks for the least room in which one more write is taken.
+#[test]
+#[should_panic = "long segments have taken their room"]
+fn known_issue_slow_syncs_cost_no_room_under_a_hidden_quota() {
+    let [quick, slow] = [0, 2].map(|ticks| {
+        let takes_a_write = |quarters: &usize| {
+            let (mut rig, owner, _) = load_with_syncs_of(ticks);
+            let owner = rig.instance(owner);
+            owner.check_files();
+            assert!(owner.take_room_request());
+            owner.note_room((quarters * TABLE_BYTES / 4) as u64);
+            owner.transact(|tx| tx.put("later", "v")).unwrap().0.is_ok()
+        };
+        (4..80).find(takes_a_write).unwrap()
+    });
+    assert!(
+        slow <= quick + 1,
+        "long segments have taken their room: {slow} quarters of a table for {quick}"
+    );
 }
 
 #[test]
 fn where_syncs_are_slow_and_room_is_ample_a_table_takes_few_of_them() {
-    let (ample, tight) = (syncs_in_a_row(None), syncs_in_a_row(Some(18 * TABLE_BYTES)));
-    assert!(ample < 12 * 12 && tight > ample, "{ample}, {tight}");
+    let syncs = load_with_syncs_of(2).2;
+    assert!(syncs < 12 * 12, "{syncs}");
 }
 
 /// Returns what the files take once the read has ended, and the merges with it.
