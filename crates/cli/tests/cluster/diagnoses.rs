@@ -31,7 +31,10 @@ fn a_node_that_could_not_restart_is_named_before_it_crashes() {
         tallyguard manifest node --image release-2 --security-version 1 --out node-1/node.manifest",
     );
     let printed = operator.shell(&format!("{check} || echo \"exit $?\""));
-    assert!(printed.contains("does not match the binary") && printed.ends_with("exit 2\n"));
+    assert!(
+        printed.contains("does not match the binary") && printed.ends_with("exit 2\n"),
+        "{printed}"
+    );
     operator.shell(&format!("{check} --image release-2"));
     operator.shell("cp mesh/machines/host-1.pub node-1/mesh/machines");
     operator.shell("tallyguard config check --mesh node-1/mesh --machine host-1");
@@ -61,11 +64,15 @@ fn a_node_that_binds_resolves_no_name_of_its_own_and_a_wildcard_is_no_address() 
         start node-1 node --bind 127.0.0.1
         tallyguard status --wait",
     );
+    // A rehearsal would rewrite the wildcard with its port.
     let printed = operator.shell(
-        "sed -i 's/127.0.0.2:7402/0.0.0.0:7402/' mesh/tallyguard.toml
+        "any=0.0.0.0; sed -i \"s/127.0.0.2:7402/$any:7402/\" mesh/tallyguard.toml
         tallyguard config check 2>&1 || echo \"exit $?\"",
     );
-    assert!(printed.contains("0.0.0.0:7402 cannot be dialled") && printed.ends_with("exit 2\n"));
+    assert!(
+        printed.contains("0.0.0.0:7402 cannot be dialled") && printed.ends_with("exit 2\n"),
+        "{printed}"
+    );
 }
 
 /// A link to itself stands for a denied permission, which would not stop root.
