@@ -43,4 +43,4 @@ moves 40,000 volumes in one directory, and eight jobs have others.
 With a shared history the order is right whatever the clocks say. Otherwise a wrong clock, or a directory that learns of an old move late, can put a stale cell
 in the register. That cell redirects, so only progress rests on it.
 
-Release 0.4 refuses a shard with the new field, and its tools are the ones that create volumes until the cells are tagged. So the time is noted only from then on.
+Release 0.4 refuses a shard with the new field, and its tools are the ones that create volumes until the cells are tagged. Until then the time is kept in a file beside the shards.

@@ -1,6 +1,6 @@
 # An offline directory never learns of a move that it signed
 
-Status: fixed, but open for a volume's later moves until the cells are tagged
+Status: fixed
 Found by: a tester of the operator's tools
 
 **How it showed.** A move was signed in an offline copy of the mesh directory, and submitted from another, which was merged back with `--trust`.
@@ -9,7 +9,7 @@ The offline copy went on signing for the old cell. Its manifests could not boot 
 **Cause.** A register does not say how often a volume has moved, so a merge cannot tell which of two cells is the later.
 
 **Fix.** Each entry says when its volume moved, and a trusted merge takes the later move. [The journal](../floors-in-many-cells.md#which-move-is-the-later)
-has the options. A directory notes the time only once its cells are tagged, so a move from before that is still only named.
+has the options. A shard holds the time only once the cells are tagged.
 
 **Test.** `an_offline_directory_learns_of_its_move_from_a_merge` and `a_trusted_merge_takes_the_later_move_and_names_each_volume`.
 
@@ -18,11 +18,15 @@ has the options. A directory notes the time only once its cells are tagged, so a
 **What the tester of that work tried, before any later mending.** If 0.5's tool makes the later move in an untagged mesh, a merge of an older copy now undoes that in the register (X296).
 
 **A first move needs no time.** An entry that has never moved is older than one that has, so a merge takes that: `an_untagged_offline_directory_learns_of_a_first_move`.
-Between two that have both moved, either may be the later, since a volume can go round: `known_issue_an_untagged_offline_directory_learns_of_a_second_move`.
+Between two that have both moved, either may be the later, since a volume can go round.
 
 **What the tester of the latest fix tried, before any later mending.** Only read.
 
 **Why the entries alone cannot tell.** After A to B to A, one register says "in A, from B" and the other "in B, from A". After A to B to A to B they say the same, and the other is the later. Any further field in a shard
 shuts out the tools of release 0.4, which alone create volumes until the cells are tagged.
 
-**The fix left to try.** Keep the time in a file beside the shard, with the two cells that it describes, and order two moves only if both times still match their entries. That avoids X296. It was not built.
+**Fix of the later moves.** Until then the times are in `volumes/move-times.json`, each with the two cells that it describes. A merge orders two moves only if both times still match their entries,
+so a move by an earlier release's tool is never undone, as it was in X296. Such a move is still only named. The tests are `an_untagged_offline_directory_learns_of_a_second_move` and
+`with_no_tags_a_merge_takes_a_later_move_and_undoes_none_of_an_earlier_release`.
+
+**Cost.** In an untagged mesh, each command that moves volumes rewrites that file, at about 200 bytes for each volume that has moved.

@@ -9,4 +9,4 @@ Found by: the tester of the fixes to cells
 
 **Fix.** That attempt was undone.
 
-**Test.** `known_issue_an_untagged_offline_directory_learns_of_a_second_move` again shows that such a merge takes no move.
+**Test.** `with_no_tags_a_merge_takes_a_later_move_and_undoes_none_of_an_earlier_release`.

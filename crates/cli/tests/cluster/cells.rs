@@ -339,8 +339,7 @@ fn an_offline_directory_learns_of_its_move_from_a_merge() {
 }
 
 #[test]
-#[should_panic = "the offline directory signs for the old cell"]
-fn known_issue_an_untagged_offline_directory_learns_of_a_second_move() {
+fn an_untagged_offline_directory_learns_of_a_second_move() {
     let (mesh, [_, from, to]) = with_another_directory();
     in_directory(&mesh, "mesh", &format!("order move --volume v --to {from}")).ok();
     in_directory(&mesh, "other", "config merge mesh --trust --yes").ok();

@@ -3,6 +3,7 @@
 //! A shard is synced before the index that lists it, and each entry stands alone. So a crash can
 //! leave only the index behind, which is never the reason for believing that a name is new.
 
+use super::move_times::MoveTimes;
 use super::{Home, RegisterEntry};
 use crate::files::document::{Document, create_dir, exists, format_of, put_in_place, sync_dir};
 use crate::records::register::REGISTER;
@@ -18,6 +19,7 @@ use tallyguard_protocol::ids::{Hash, Lineage};
 use tallyguard_protocol::naming::{EntryTicket, Tag};
 
 pub const SHARDS: &str = "volumes";
+const MOVE_TIMES: &str = "volumes/move-times.json";
 /// How many shards are read or written at once.
 const THREADS: usize = 8;
 
@@ -99,6 +101,8 @@ pub struct RegisterFiles {
     changed: BTreeSet<u8>,
     /// One for all of a command's moves, so that their volumes still share an entry.
     time_of_moves: OnceLock<Option<u64>>,
+    /// None until they change.
+    move_times: Option<MoveTimes>,
 }
 
 impl RegisterFiles {
@@ -116,6 +120,7 @@ impl RegisterFiles {
             loaded: BTreeMap::new(),
             changed: BTreeSet::new(),
             time_of_moves: OnceLock::new(),
+            move_times: None,
         };
         if format_of(&path).context("cannot load the volume register")? == SingleFile::FORMAT {
             files.absorb(SingleFile::load(&path)?)?;
@@ -159,6 +164,9 @@ impl RegisterFiles {
                 true => before.moved_at,
                 false => self.time_of_moves().max(before.moved_at.map(|it| it.saturating_add(1))),
             };
+            if entry.home != before.home && entry.moved_at.is_none() {
+                self.change_move_times()?.note(volume, &entry, unix_millis());
+            }
         }
         let (number, entry) = (shard_of(volume), Arc::new(entry));
         let before = self.shard(number)?.0.insert(volume.into(), entry.clone());
@@ -177,6 +185,16 @@ impl RegisterFiles {
         }
         *self.index.loads.entry(entry.home.kept_by).or_default() += 1;
         Ok(())
+    }
+
+    /// As they were last saved. Only a merge's progress rests on them, so a damaged file counts as none.
+    pub fn move_times(&self) -> Result<MoveTimes> {
+        Ok(MoveTimes::load_if_sound(&self.mesh.join(MOVE_TIMES))?.unwrap_or_default())
+    }
+
+    pub fn change_move_times(&mut self) -> Result<&mut MoveTimes> {
+        let times = self.move_times.take().map_or_else(|| self.move_times(), Ok)?;
+        Ok(self.move_times.insert(times))
     }
 
     fn list_shards_beyond_ascii(&mut self) -> Result<()> {
@@ -251,6 +269,7 @@ impl RegisterFiles {
         let written = in_parallel(shares, |share| share.iter().try_for_each(write));
         written.into_iter().collect::<Result<()>>()?;
         self.index.shards.extend(changed);
+        self.move_times.iter().try_for_each(|times| times.replace(&self.mesh.join(MOVE_TIMES)))?;
         // Even with no change: the caller may act on an entry whose writer failed to sync.
         if !self.index.shards.is_empty() {
             sync_dir(&self.mesh.join(SHARDS))?;
@@ -264,10 +283,9 @@ impl RegisterFiles {
     /// None until a cell has a tag, since release 0.4's tools create the volumes until then, and
     /// could not read it.
     fn time_of_moves(&self) -> Option<u64> {
-        *self.time_of_moves.get_or_init(|| {
-            let now = UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
-            tags::are_in(&self.mesh).unwrap_or(false).then_some(now)
-        })
+        *self
+            .time_of_moves
+            .get_or_init(|| tags::are_in(&self.mesh).unwrap_or(false).then(unix_millis))
     }
 
     fn shard(&mut self, number: u8) -> Result<&mut RegisterShard> {
@@ -276,6 +294,10 @@ impl RegisterFiles {
             btree_map::Entry::Vacant(place) => place.insert(load(&self.mesh, &self.index, number)?),
         })
     }
+}
+
+fn unix_millis() -> u64 {
+    UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
 }
 
 fn load(mesh: &Path, index: &Index, number: u8) -> Result<RegisterShard> {

@@ -5,6 +5,7 @@
 //! manifest for it is signed, and never changes.
 
 mod files;
+mod move_times;
 
 use crate::files::spelling::{self, NewNames};
 use crate::records::exported::check_is_whole;
@@ -247,6 +248,7 @@ impl Register {
         mut choose: impl FnMut(RegisteredCopies, SignedCopies) -> SignedCopies,
     ) -> Result<United> {
         let mut united = United::default();
+        let (own_times, their_times) = (self.0.move_times()?, other.0.move_times()?);
         for (name, theirs) in other.0.scan(|name, it| Some((name.to_owned(), it.clone())))? {
             let own = self.get(&name)?;
             let mut entry = own.clone().unwrap_or_else(|| theirs.clone());
@@ -259,7 +261,12 @@ impl Register {
             let lateness = |it: &RegisterEntry| {
                 (it.moved_at, it.came_from.is_some() || it.home.kept_by != it.home.born_in)
             };
-            if lateness(&theirs) > lateness(&entry) {
+            let (own_time, their_time) =
+                (own_times.of(&name, &entry), their_times.of(&name, &theirs));
+            let is_noted_later = entry.moved_at.is_none()
+                && own_time.zip(their_time).is_some_and(|(own, theirs)| theirs > own);
+            let is_later = lateness(&theirs) > lateness(&entry) || is_noted_later;
+            if is_later {
                 united.moved.extend((entry.home != theirs.home).then(|| name.clone()));
                 let RegisterEntry { home, came_from, moved_at, .. } = theirs;
                 entry = RegisterEntry { home, came_from, moved_at, ..entry };
@@ -283,7 +290,11 @@ impl Register {
                 .extend((is_anothers || entry.home != theirs.home).then(|| name.clone()));
             if own.as_ref() != Some(&entry) {
                 united.changed += 1;
-                self.set(&name, entry)?;
+                self.set(&name, entry.clone())?;
+            }
+            // A move keeps the time at which the other directory learnt of it.
+            if entry.moved_at.is_none() && (is_later || own.is_none() && their_time.is_some()) {
+                self.0.change_move_times()?.set(&name, &entry, their_time);
             }
         }
         for (program, version) in other.releases() {

@@ -82,3 +82,36 @@ fn a_tagged_name_meets_its_twins_and_reads_no_shard_of_plain_names() {
         assert!(check(&twin).unwrap_err().to_string().contains("looks like"), "{twin}");
     }
 }
+
+#[test]
+fn with_no_tags_a_merge_takes_a_later_move_and_undoes_none_of_an_earlier_release() {
+    let [own, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (own, other) = (own.path(), other.path());
+    let change = |dir: &Path, how: &dyn Fn(&mut Register)| {
+        let mut register = open(dir);
+        how(&mut register);
+        register.0.save().unwrap();
+    };
+    let send = |dir, from, kept_by| {
+        let entry = RegisterEntry::new(Home { born_in: OLD, kept_by });
+        let entry = RegisterEntry { came_from: Some(from), ..entry };
+        change(dir, &|it| it.set("v", entry.clone()).unwrap());
+    };
+    let merge = |dir, from| {
+        change(dir, &|it| _ = it.unite(&open(from), |own, _| own.copies).unwrap());
+        open(dir).get("v").unwrap().unwrap().home.kept_by
+    };
+    [own, other].into_iter().for_each(|dir| Register::create(dir).unwrap());
+    place(own, "v");
+    for (from, to) in [(OLD, NEW), (NEW, OLD), (OLD, NEW)] {
+        send(own, from, to);
+        assert_eq!([merge(own, other), merge(other, own)], [to; 2]);
+    }
+    assert_eq!(open(own).get("v").unwrap().unwrap().moved_at, None, "release 0.4 can read it");
+
+    let times = own.join("volumes/move-times.json");
+    let untouched = fs::read(&times).unwrap();
+    send(own, NEW, OLD);
+    fs::write(&times, untouched).unwrap();
+    assert_eq!(merge(own, other), OLD);
+}
