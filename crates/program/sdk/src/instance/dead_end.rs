@@ -3,10 +3,11 @@
 //! None is proof, since a retired key or a node's host could give it. So a sign ends the instance only if its cell
 //! also stays silent. The next launch may then have a new manifest, and otherwise says what to do.
 
-use super::bare::SILENCE_TICKS;
 use tallyguard_protocol::activation::NotFollowed;
 use tallyguard_protocol::handshake::HandshakeError;
 
+/// A healthy cell answers well within this.
+const SHORTEST_PATIENCE: u8 = 10;
 /// Long enough to mend a config that has lost a cell.
 const LONGEST_PATIENCE: u8 = 250;
 
@@ -35,7 +36,7 @@ impl DeadEnd {
     pub(super) fn patience(self, timeout_ticks: u64) -> u8 {
         match self {
             Self::Successor => {
-                timeout_ticks.clamp(SILENCE_TICKS.into(), LONGEST_PATIENCE.into()) as u8
+                timeout_ticks.clamp(SHORTEST_PATIENCE.into(), LONGEST_PATIENCE.into()) as u8
             }
             Self::OtherCell => LONGEST_PATIENCE,
         }
