@@ -191,7 +191,7 @@ pub enum News {
     Acked(Digest),
     /// Whether writes are held back until a file in another [`Lane`] is whole.
     WritesWait(bool),
-    /// Whether the mesh has left the owner's requests unanswered for a second. An idle owner makes none.
+    /// Whether the mesh has left the owner's requests unanswered for a second. It is repeated at each tick while that lasts.
     MeshIsSilent(bool),
     /// A volume with segments wants this many bytes kept for deletions and merges. They count as
     /// [room](crate::Disk::room), which it asks for next. With 0 it is about to be destroyed.

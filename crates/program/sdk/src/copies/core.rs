@@ -149,15 +149,14 @@ impl CopiesCore {
                     self.space.inherit(boot.files.whole().expect("a claim follows a listing"));
                 }
                 links.each().into_iter().for_each(|it| links.send(it, ToStore::Claimed { epoch }));
-                self.role = LaunchRole::Owning(OwnerPresence::new(epoch));
+                self.role = LaunchRole::Owning(OwnerPresence::new(epoch, links));
             }
             (News::WritesWait(writes_wait), _) => {
                 self.appends.writes_wait = writes_wait;
                 self.drive();
             }
             (News::MeshIsSilent(is_silent), LaunchRole::Owning(presence)) => {
-                presence.mesh_is_silent = is_silent;
-                presence.beat(links);
+                presence.note_silence(is_silent, links);
                 links.set_fit(presence.is_fit(links));
             }
             (News::Ended, role) => {
@@ -241,6 +240,7 @@ impl CopiesCore {
             }
             LaunchRole::Owning(presence) => {
                 presence.stand_ins.link_down(link.store);
+                presence.rounds.link_down(link.store);
                 presence.defend(&mut self.links);
             }
             LaunchRole::Ended => {}
@@ -260,6 +260,7 @@ impl CopiesCore {
         }
         if let (LaunchRole::Owning(presence), LinkUse::Main) = (&mut self.role, link.purpose) {
             presence.stand_ins.hear(store, &message, self.space.used(), links);
+            presence.rounds.hear(store);
         }
         match &mut self.role {
             LaunchRole::Booting(boot) => {
@@ -341,7 +342,7 @@ impl CopiesCore {
             LaunchRole::Owning(presence) => {
                 presence.tick(links);
                 presence.stand_ins.tick(self.space.used(), links);
-                let deaf = presence.find_deaf_links(self.appends.awaited_links(links), links);
+                let deaf = presence.silences.tick(self.appends.awaited_links(links), links);
                 deaf.into_iter().for_each(|link| self.hang_up(link));
             }
             LaunchRole::Ended => return,

@@ -3,8 +3,8 @@
 //! Beats go only to the stores whose word a standby may count. An owner that a standby may take for dead keeps its
 //! place by pulses, as [the rule for takeovers](super::takeover_rule) says.
 
-use super::links::{CopiesOutput, GroupLinks, LinkUse, StoreLinkId, StoreSet};
-use super::pings::LinkSilences;
+use super::links::{CopiesOutput, GroupLinks, StoreSet};
+use super::pings::{LinkSilences, PingRounds};
 use super::stand_ins::SpareCalls;
 use crate::instance::StoresWord;
 use tallyguard_copies::ToStore;
@@ -14,12 +14,16 @@ use tallyguard_protocol::planted::Bug;
 const DEFENCE_TICKS: u8 = 3;
 /// An idle owner reads its head this often, and so learns of a revocation, a retirement or a move.
 const READING_TICKS: u8 = 80;
+/// The volume's word that the mesh is silent lapses at this tick. In a transaction it could not take that back.
+const SILENCE_TICKS: u8 = 3;
 
 pub(super) struct OwnerPresence {
     pub epoch: u64,
-    pub mesh_is_silent: bool,
+    /// For this many more ticks, the mesh counts as silent.
+    silence_ticks: u8,
     pub stand_ins: SpareCalls,
     pub silences: LinkSilences,
+    pub rounds: PingRounds,
     /// A standby watches each, or it would not have missed the owner.
     watched: StoreSet,
     /// Both count from the last ack too.
@@ -28,12 +32,13 @@ pub(super) struct OwnerPresence {
 }
 
 impl OwnerPresence {
-    pub fn new(epoch: u64) -> Self {
+    pub fn new(epoch: u64, links: &GroupLinks) -> Self {
         Self {
             epoch,
-            mesh_is_silent: false,
+            silence_ticks: 0,
             stand_ins: SpareCalls::new(),
             silences: LinkSilences::default(),
+            rounds: PingRounds::new(links),
             watched: StoreSet::default(),
             ticks_since_defence: 0,
             ticks_since_reading: 0,
@@ -42,6 +47,13 @@ impl OwnerPresence {
 
     pub fn note_ack(&mut self) {
         (self.ticks_since_defence, self.ticks_since_reading) = (0, 0);
+    }
+
+    pub fn note_silence(&mut self, is_silent: bool, links: &mut GroupLinks) {
+        let ticks = if is_silent { SILENCE_TICKS } else { 0 };
+        if (std::mem::replace(&mut self.silence_ticks, ticks) > 0) != is_silent {
+            self.beat(links);
+        }
     }
 
     pub fn note_miss(&mut self, store: u8, links: &mut GroupLinks) {
@@ -58,14 +70,14 @@ impl OwnerPresence {
         links.all().without(links.those(|it| !it.is_holder).without(self.watched))
     }
 
-    /// Stores in two zones that it cannot reach may be a standby's grounds. Any spare may stand in unknown to it.
-    fn may_be_on_trial(links: &GroupLinks) -> bool {
-        links.span_two_zones(links.all().without(links.linked()))
-    }
-
+    /// Stores in two zones that do not answer it may be a standby's grounds. Any spare may stand in unknown to it.
+    /// A pulse asks nothing of a store, so holders in two zones must have shown that it could write.
     pub fn defend(&mut self, links: &mut GroupLinks) {
+        let silent = self.rounds.silent(links);
         if self.ticks_since_defence >= DEFENCE_TICKS
-            && Self::may_be_on_trial(links)
+            && links.span_two_zones(self.rounds.in_doubt(links))
+            && (links.span_two_zones(links.linked_holders().without(silent))
+                || Bug::PulsesBesideDeafStores.is_planted())
             && self.is_fit(links)
             && !Bug::OwnerNeverDefends.is_planted()
         {
@@ -74,25 +86,10 @@ impl OwnerPresence {
         }
     }
 
-    /// Returns the links to hang up. A pulse asks nothing of a store, so it pings those that make it fit to send one.
-    pub fn find_deaf_links(
-        &mut self,
-        mut awaited: Vec<StoreLinkId>,
-        links: &mut GroupLinks,
-    ) -> Vec<StoreLinkId> {
-        if awaited.is_empty()
-            && Self::may_be_on_trial(links)
-            && !Bug::PulsesBesideDeafStores.is_planted()
-        {
-            awaited.extend(
-                links.linked_holders().iter().filter_map(|it| links.link(it, LinkUse::Main)),
-            );
-        }
-        self.silences.tick(awaited, links)
-    }
-
     pub fn tick(&mut self, links: &mut GroupLinks) {
+        self.silence_ticks = self.silence_ticks.saturating_sub(1);
         self.beat(links);
+        self.rounds.tick(links);
         self.ticks_since_defence = self.ticks_since_defence.saturating_add(1);
         self.defend(links);
         self.ticks_since_reading = (self.ticks_since_reading + 1) % READING_TICKS;
@@ -104,7 +101,7 @@ impl OwnerPresence {
     /// An owner that cannot write sends no beat, or it would keep out a standby that can.
     pub fn is_fit(&self, links: &GroupLinks) -> bool {
         Self::reaches_stores(links)
-            && (!self.mesh_is_silent || Bug::BeatsWithoutTheMesh.is_planted())
+            && (self.silence_ticks == 0 || Bug::BeatsWithoutTheMesh.is_planted())
     }
 
     fn reaches_stores(links: &GroupLinks) -> bool {

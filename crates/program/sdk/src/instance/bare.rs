@@ -141,6 +141,7 @@ impl BareInstance {
         if self.renewal.is_none() && self.checks.hear(frame, &self.channel) {
             self.demand_confirmation();
         }
+        self.ownership.hear_pulse(frame, &self.channel);
         let Some(heard) = self.channel.hear(frame) else { return };
         (self.unanswered_ticks, self.dead_end) = (0, None);
         let result = match &mut self.phase {
@@ -237,6 +238,11 @@ impl BareInstance {
         self.booted.is_some() && self.unanswered_ticks >= SILENCE_TICKS
     }
 
+    /// The present tick, while that is so.
+    pub(super) fn silence(&self) -> Option<u64> {
+        self.mesh_is_silent().then_some(self.ticks)
+    }
+
     /// Whether it is an owner or a standby, which no timeout ends.
     fn is_running(&self) -> bool {
         match self.phase {
@@ -271,7 +277,7 @@ impl BareInstance {
 
     /// The same, even while every call waits for the storage. Returns the request's serial.
     pub(super) fn ask_who_owns(&mut self) -> u64 {
-        self.ownership.inquire(self.channel.next_serial());
+        self.ownership.insist(self.channel.next_serial());
         self.channel.next_serial()
     }
 

@@ -49,7 +49,7 @@ pub(super) struct MeshChannel {
     moves: u32,
     /// Serials start at a random number and never repeat, so each is its request's nonce.
     next_serial: u64,
-    /// The serials from that one up to this have gone to checks of the owner.
+    /// The serials from that one up to this have gone to checks of the owner, or to pulses.
     after_checks: u64,
     pub next_date: Option<MessageDate>,
     /// The last answer that was timed had queued somewhere. More requests would only lengthen that queue.
@@ -173,12 +173,12 @@ impl MeshChannel {
         self.session.is_some()
     }
 
-    /// Asks for the head once, and returns the serial. The channel neither waits for that answer nor takes it.
+    /// Sends a request once, and returns the serial. The channel neither waits for that answer nor takes it.
     /// Nodes would ration a serial that is far below an earlier one, as a replay.
-    pub fn send_check(&mut self, out: &mut Outputs) -> Option<u64> {
+    pub fn send_beside(&mut self, command: Command, out: &mut Outputs) -> Option<u64> {
         let (serial, mut frame) =
             (self.next_serial.max(self.after_checks), Vec::with_capacity(MAX_FRAME));
-        self.session.as_ref()?.seal_request(serial, Command::Head, &mut frame);
+        self.session.as_ref()?.seal_request(serial, command, &mut frame);
         out.push_back(Output::Request { route: self.cell.route, serial, frame });
         self.after_checks = serial + 1;
         Some(serial)

@@ -10,7 +10,7 @@ pub(super) struct ToldNews {
     epoch: u64,
     renewal: bool,
     writes_wait: bool,
-    silence: bool,
+    silence: Option<u64>,
     end: bool,
 }
 
@@ -36,8 +36,8 @@ impl ToldNews {
         if replace(&mut self.writes_wait, writes_wait) != writes_wait {
             return Some(News::WritesWait(writes_wait));
         }
-        let is_silent = bare.mesh_is_silent();
-        (replace(&mut self.silence, is_silent) != is_silent)
-            .then_some(News::MeshIsSilent(is_silent))
+        let silence = bare.silence();
+        (replace(&mut self.silence, silence) != silence)
+            .then_some(News::MeshIsSilent(silence.is_some()))
     }
 }

@@ -72,8 +72,8 @@ impl ServingStore {
 
     /// Sends [a pulse](super::pulses), unless other work is to move the head.
     pub fn show_life(&self, bare: &mut BareInstance) {
-        if self.healing.is_none() && bare.renewal.is_none() && bare.ownership.pulse() {
-            bare.ask_who_owns();
+        if self.healing.is_none() && bare.renewal.is_none() {
+            bare.ownership.pulse(&mut bare.channel, &mut bare.outputs);
         }
     }
 

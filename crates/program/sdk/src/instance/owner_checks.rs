@@ -8,7 +8,7 @@ use super::Outputs;
 use super::channel::MeshChannel;
 use tallyguard_protocol::frame::Answer;
 use tallyguard_protocol::planted::Bug;
-use tallyguard_protocol::record::VolumeState;
+use tallyguard_protocol::record::{Command, VolumeState};
 
 /// A check has the number of its call.
 #[derive(Default)]
@@ -25,7 +25,7 @@ pub(super) struct OwnerChecks {
 impl OwnerChecks {
     pub fn send(&mut self, call: u64, channel: &mut MeshChannel, out: &mut Outputs) {
         self.last = call;
-        self.sent.extend(channel.send_check(out).map(|serial| (serial, call)));
+        self.sent.extend(channel.send_beside(Command::Head, out).map(|serial| (serial, call)));
     }
 
     /// Takes any frame. Returns whether the channel must now confirm the owner.

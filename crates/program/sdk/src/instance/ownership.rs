@@ -10,9 +10,10 @@ use crate::{Error, Refusal, TICK};
 use std::collections::VecDeque;
 use std::io::ErrorKind;
 use std::ops::RangeInclusive;
+use tallyguard_protocol::frame::Answer;
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::planted::Bug;
-use tallyguard_protocol::record::{Command, Record, WINDOW};
+use tallyguard_protocol::record::{Command, Record, VolumeState, WINDOW};
 
 /// How long an owner whose storage has failed waits to tidy up.
 const FAILURE_TICKS: u32 = 20;
@@ -78,7 +79,7 @@ pub(crate) struct Ownership {
     advanced: u64,
     /// Some call waits for the answer to this request or a later one.
     demanded: Option<u64>,
-    /// A healing waits for the answer to this one, or a later one.
+    /// The instance itself wants the answer to this one, or a later one. That alone holds up no call.
     inquiry: Option<u64>,
     quiet_ticks: u32,
     /// Until it counts as idle.
@@ -195,14 +196,32 @@ impl Ownership {
         self.mesh_counter().max(self.pulses.last) + 1
     }
 
-    /// Has the next request carry a pulse. A write that waits must move the head itself, or its owner may be replaced.
-    pub(super) fn pulse(&mut self) -> bool {
+    /// A write that waits must move the head itself, or its owner may be replaced.
+    pub(super) fn pulse(&mut self, channel: &mut MeshChannel, out: &mut Outputs) {
         let is_at_rest = self.acked() >= self.taken || Bug::PulseHidesAStuckWrite.is_planted();
-        let may_pulse = is_at_rest && self.course == Course::Serve && !self.has_failed();
-        if may_pulse {
-            self.pulses.begin(self.mesh_counter());
+        if !is_at_rest || self.course != Course::Serve || self.has_failed() {
+            return;
         }
-        may_pulse
+        // Only the channel follows a move, or learns of a successor.
+        if self.pulses.unheard(self.mesh_counter()).is_some() {
+            self.inquire(channel.next_serial());
+        }
+        self.pulses.begin(self.mesh_counter());
+        if let Some((counter, digest)) = self.pulses.unheard(self.mesh_counter()).zip(self.head) {
+            channel.send_beside(Command::Advance { counter, digest }, out);
+        }
+    }
+
+    /// Takes any frame. Whichever request it answers, it can show that the mesh has held the last pulse.
+    pub(super) fn hear_pulse(&mut self, frame: &[u8], channel: &MeshChannel) {
+        if self.pulses.unheard(self.mesh_counter()).is_some()
+            && let Some(reply) = channel.session().and_then(|it| it.open_reply(frame).ok())
+            && let Answer::VolumeState(VolumeState::Live(record)) = reply.answer
+            && channel.owns(&record)
+            && Some(record.digest) == self.head
+        {
+            self.pulses.hear(record.counter);
+        }
     }
 
     /// Returns the counter that it now takes for its last ack, if pulses have left that far behind. The storage must be idle.
@@ -240,10 +259,19 @@ impl Ownership {
     }
 
     pub(super) fn inquire(&mut self, serial: u64) {
-        // A tombstone names no owner.
-        if !self.watermarks.destroy_sent {
-            (self.demanded, self.inquiry) = (Some(serial), Some(serial));
-        }
+        self.inquiry = Some(serial);
+    }
+
+    /// A tombstone names no owner.
+    fn open_inquiry(&self) -> Option<u64> {
+        let Watermarks { confirmed, destroy_sent, .. } = self.watermarks;
+        self.inquiry.filter(|&serial| confirmed < Some(serial) && !destroy_sent)
+    }
+
+    /// A close waits for this answer too.
+    pub(super) fn insist(&mut self, serial: u64) {
+        self.inquire(serial);
+        self.demanded = self.open_inquiry().or(self.demanded);
     }
 
     /// Whether request `serial` or a later one has named this owner, and no advance is under way.
@@ -272,7 +300,8 @@ impl Ownership {
 
     pub(super) fn wants_tick(&self) -> bool {
         let is_ending = self.course != Course::Serve || self.has_failed();
-        self.demanded.is_some() || self.is_watched || self.counts_to_idle() || is_ending
+        let asks = self.demanded.or(self.open_inquiry()).is_some();
+        asks || self.is_watched || self.counts_to_idle() || is_ending
     }
 
     pub(super) fn tick(&mut self) {
@@ -310,7 +339,7 @@ impl Ownership {
         self.demanded = self.demanded.filter(|_| !self.is_settled());
         match (self.demanded, self.course) {
             (Some(serial), _) => self.ask(serial, channel, out),
-            (None, Course::Serve) if self.is_watched => {
+            (None, Course::Serve) if self.is_watched && self.open_inquiry().is_none() => {
                 let has_asked = channel.ask(Command::Head, self.quiet_ticks >= WATCH_TICKS, out);
                 if has_asked {
                     self.quiet_ticks = 0;
@@ -328,7 +357,7 @@ impl Ownership {
                     Error::Closed
                 });
             }
-            _ => {}
+            _ => self.open_inquiry().into_iter().for_each(|it| self.ask(it, channel, out)),
         }
         Ok(())
     }
@@ -340,14 +369,11 @@ impl Ownership {
                 let counter = counter_of(digest);
                 (Command::Advance { counter, digest }, counter)
             }
-            None => match self.pulses.unheard(self.mesh_counter()).zip(self.head) {
-                Some((counter, digest)) => (Command::Advance { counter, digest }, self.advanced),
-                None => (Command::Head, self.advanced),
-            },
+            None => (Command::Head, self.advanced),
         };
         let only_reads_wait = counter == self.taken && channel.next_serial() <= demanded;
-        let healing_waits = Some(channel.next_serial()) <= self.inquiry;
-        if channel.ask(command, counter > self.advanced || only_reads_wait || healing_waits, out) {
+        let is_inquiring = Some(channel.next_serial()) <= self.inquiry;
+        if channel.ask(command, counter > self.advanced || only_reads_wait || is_inquiring, out) {
             self.advanced = counter;
         }
     }
@@ -374,7 +400,7 @@ impl Ownership {
             return Err(if is_recovered { Error::Recovered } else { Error::Fenced });
         }
         self.moves = record.moves;
-        let is_a_pulse = Some(record.digest) == self.head && self.pulses.hear(record.counter);
+        let is_a_pulse = Some(record.digest) == self.head && record.counter <= self.pulses.last;
         if record.counter > self.mesh_counter() && !is_a_pulse {
             if counter_of(record.digest) != record.counter || !self.synced.contains(&record.digest)
             {

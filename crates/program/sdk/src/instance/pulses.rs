@@ -4,6 +4,8 @@
 //! from the owner. Stores and files know a head by its digest, so a recovery that loses a pulse loses nothing.
 //!
 //! A pulse that came after a write could put the head back, so every later write has a higher counter.
+//!
+//! It goes beside the channel, once. So no call waits for it, and its answer ends nothing.
 
 use tallyguard_protocol::planted::Size;
 use tallyguard_protocol::record::WINDOW;
@@ -35,11 +37,8 @@ impl Pulses {
         }
     }
 
-    /// Returns whether the mesh can have that counter from a pulse.
-    pub fn hear(&mut self, counter: u64) -> bool {
-        let is_own = counter <= self.last;
-        self.heard = if is_own { counter } else { self.heard };
-        is_own
+    pub fn hear(&mut self, counter: u64) {
+        self.heard = if counter == self.last { counter } else { self.heard };
     }
 
     /// The counter to count on from, once the last ack is too far behind.

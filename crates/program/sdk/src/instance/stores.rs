@@ -54,7 +54,7 @@ impl Instance {
             (StoresWord::Fetching, Some(claimant)) => claimant.note_progress(),
             (StoresWord::AskTheMesh, Some(claimant)) => claimant.look_if_dormant(),
             (StoresWord::AskTheMesh, None) => {
-                bare.ask_who_owns();
+                bare.ownership.inquire(bare.channel.next_serial());
                 bare.channel.resend_now();
             }
             (StoresWord::GroupIsReplaced, Some(_)) => bare.end_on(Err(group_is_replaced())),
