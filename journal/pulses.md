@@ -8,8 +8,9 @@ waited for them ([Z812](bugs/Z812-an-empty-record-stops-reads.md)), or for the m
 
 ## The rule
 
-**An owner that misses stores in two zones, and could write, sends a *pulse* each 750 ms: an advance to the next counter with the digest that the head
-already has.** A claim names no counter, so a standby reads the head again after its trial, and claims only if that is unchanged.
+**An owner that stores in two zones have not answered in the last round of pings, and that could write, sends a *pulse* each 750 ms: an advance
+to the next counter with the digest that the head already has.** A claim names no counter, so a standby reads the head again after its trial, and claims
+only if that is unchanged.
 
 Stores and files know a head by its digest. So they never see a pulse, and a recovery that loses one loses nothing.
 
@@ -18,9 +19,30 @@ Stores and files know a head by its digest. So they never see a pulse, and a rec
 | Can a late pulse put the head back? | No. Every later write, healing and renewal has a higher counter. |
 | Does the next record prove a pulse? | No. It covers the pulses' counters as a batch would, so its log's name has no gap. |
 | A record must lie within a window of the last ack. What of an outage of hours? | After 4,096 pulses the owner counts on from the one 2,048 back, as it does from a claim. That is only in memory. Its next write starts a log, which proves a pulse that is at least 25 minutes old. |
-| Is an owner that cannot write still replaced? | It sends no pulse while a write waits, while the last pulse has no answer, or without links to holders in two zones. It pings those links meanwhile, since a pulse asks nothing of them. The cell refuses a revoked owner's advance. |
+| Is an owner that cannot write still replaced? | It sends no pulse while a write waits, or unless holders in two zones answer its pings. While the last pulse has no answer it only repeats that one. The cell refuses a revoked owner's advance. |
 | What of cells below level 8, and moves? | Every release takes such an advance, and carries it in a move like any other. |
 | What of a recovery? | A renewal compares digests, so the owner carries on. |
+
+## Two more rules
+
+The first build bred five bugs of two kinds.
+
+**No call waits for what the instance does of its own accord.** A pulse goes beside the channel, once, as a check of the owner does. If it has no answer by the
+next, the instance also asks for the head. That question, an idle owner's reading and one that a store prompts are no caller's demand, so a close leaves
+them ([Z1021](bugs/Z1021-a-pulse-makes-reads-wait-for-the-cells-disks.md), [Z1022](bugs/Z1022-a-close-waits-for-a-pulse.md)).
+
+**Whatever keeps an owner from showing life must be renewed, or it lapses.** A store's answer spares it pulses for one round of a second
+([Z1020](bugs/Z1020-a-flapping-link-deposes-an-idle-owner.md), [Z1023](bugs/Z1023-a-hung-tunnel-deposes-an-idle-owner.md)). The word that the mesh is silent
+stops its beats for 750 ms at most ([Z1024](bugs/Z1024-a-transaction-that-begins-in-an-outage-loses-the-volume.md)).
+
+| Weighed | Why it was left |
+|---|---|
+| Pulse when a store says `Missed` | A tunnel that hangs both ways brings no such word. |
+| Ping only beside a known stand-in | A spare can begin to stand in behind the tunnel. |
+| A timer of silence for each link | One cut would reach the timers at different ticks. The owner would pulse in between, and delay a rightful takeover by a trial. |
+| Pulse for 7 s after the last link has come back | It does not find a tunnel, and many boots would pulse. |
+| Pulse always | Each idle volume would cost the cell a synced advance each 750 ms. |
+| Ignore the mesh's silence while the volume's lock is held | Short transactions in a row would hide a real cut. |
 
 ## The options
 
@@ -39,8 +61,10 @@ Only the last was built. The others were read through.
 
 - A takeover that held a trial reads the head once more. One without a trial does not, and still needs eight readings at most.
 - A pulse that lands between that reading and the claim is too late. An empty record would have had one more round trip.
-- Two stopped spares in different zones again cost each idle volume an advance each 750 ms, and each holder a ping each 1.25 s. No disk of a store is used.
-- An owner that is already sending pulses, and is then cut off from its stores in silence, sends them for up to 3 s more. By the code, that delays its
+- Two stopped spares in different zones again cost each idle volume an advance each 750 ms. No disk of a store is used.
+- In a group with spares, each owner pings each store once a second. With six stores that is 12 messages beside 12 beats, where release 0.7 sent 24 beats.
+  That is a count from the code, and the stores' CPU time was not measured.
+- An owner that is already sending pulses, and is then cut off from its stores in silence, sends them for up to 2 s more. By the code, that delays its
   replacement by one trial.
 - The counters of a volume's writes have gaps, as after a claim.
 

@@ -80,7 +80,7 @@ that only the volumes which moved called spares.
 | Claims served for each, which shows the share of hedges | 1.19 | 1.16 |
 | Readings for each when its new owner then calls two spares | None within 30 s | 2.5, or 4.3 before a spare waited for its reading to say `Keeps` |
 | The last takeover | 1.19 s | 1.13 s |
-| Beats a second for each volume, with all stores up | 24, by its code | 12 |
+| Beats a second for each volume, with all stores up | 24, by its code | 12, and [six pings](pulses.md) |
 
 So a takeover asks for about 7.3 readings: two homes' at the miss, the standby's, two for its receipts and two for its claim. A test in the simulator
 holds it to eight. With 250 writes a second for each hundred volumes and an earlier build, all readings of the outage came to 21 for each takeover in both

@@ -20,6 +20,8 @@ pub struct OneRecordMesh {
     /// How many recoveries there have been.
     pub generation: u16,
     pub down_until: Duration,
+    /// It then answers reads, and no advance.
+    pub has_stalled_disks: bool,
     /// What its load adds to each way.
     pub delay: Duration,
     /// Of the head, by stores and programs.
@@ -36,6 +38,7 @@ impl Default for OneRecordMesh {
             past: vec![Record::UNBORN],
             generation: 0,
             down_until: Duration::ZERO,
+            has_stalled_disks: false,
             delay: Duration::ZERO,
             readings: 0,
             advances: Vec::new(),
@@ -97,7 +100,9 @@ impl CopiesWorld {
             self.mesh.advances.push(digest);
         }
         self.cross(id, move |world| {
-            if world.programs[id].generation != Some(world.mesh.generation) {
+            let is_stalled =
+                world.mesh.has_stalled_disks && matches!(request.command, Command::Advance { .. });
+            if is_stalled || world.programs[id].generation != Some(world.mesh.generation) {
                 return;
             }
             let mut state = VolumeState::Live(world.mesh.record);

@@ -6,7 +6,7 @@ use super::*;
 use tallyguard_layout::counter_of;
 use tallyguard_protocol::planted::Size;
 use tallyguard_protocol::record::{Record, WINDOW};
-use tallyguard_sdk::copies::CopiesOutput;
+use tallyguard_sdk::copies::{CopiesOutput, ToStore};
 use tallyguard_sdk::instance::StoresWord;
 
 impl CopiesWorld {
@@ -16,6 +16,42 @@ impl CopiesWorld {
         let owner = self.write_alone(host)?;
         others.into_iter().for_each(|it| self.stop_store((it + 3) % 6, FOR_GOOD));
         self.await_pulses(2).map(|()| owner)
+    }
+
+    /// Returns an idle owner with a standby, and two stores that would be grounds: a home, and a spare that still stands in.
+    fn idle_beside_a_stand_in(&mut self) -> Checked<(usize, [usize; 2])> {
+        let [host, restarted, last] = self.homes();
+        let (owner, spare) = (self.write_alone(host)?, (restarted + 3) % 6);
+        self.launch(last, Purpose::Standby);
+        self.stop_store(restarted, FOR_GOOD);
+        self.write(owner)?;
+        self.run_until("a stand-in", PATIENCE, |it| it.holds(spare, it.mesh.record.digest))?;
+        self.stores.start(self.now, restarted);
+        // Or the spare would soon leave.
+        self.cut(spare, restarted, FOR_GOOD);
+        let time = ms(4000) + self.rng.up_to(ms(1000));
+        self.run_for(time).map(|()| (owner, [spare, last]))
+    }
+
+    fn open_links(&self, program: usize, stores: [usize; 2]) -> Vec<usize> {
+        let links = self.links.iter().enumerate().filter(|it| it.1.is_open);
+        links
+            .filter(|(_, it)| it.program == program && stores.contains(&it.store))
+            .map(|it| it.0)
+            .collect()
+    }
+
+    fn close_in_an_outage(&mut self, owner: usize, lasting: Duration) -> Checked {
+        self.mesh.down_until = FOR_GOOD;
+        self.run_for(lasting)?;
+        // The audit would take that end for a fault.
+        self.expects_an_alarm = true;
+        self.drive(owner, |it| _ = it.instance.close());
+        self.run_until("a close", ms(100), |it| it.programs[owner].ended.is_some())?;
+        match &self.programs[owner].ended {
+            Some(tallyguard_sdk::Error::Closed) => Ok(()),
+            other => Err(format!("it ended with {other:?}")),
+        }
     }
 
     fn await_pulses(&mut self, count: u64) -> Checked {
@@ -133,6 +169,93 @@ fn stand_ins_that_an_idle_owner_has_never_heard_of_do_not_depose_it() {
             world.run_for(ms(2500))?;
         }
         world.expect_to_keep(owner)
+    });
+}
+
+#[test]
+fn nor_do_stores_behind_a_tunnel_that_hangs() {
+    holds_on_six(&[Bug::OwnerNeverDefends], DEPOSED, |world| {
+        let (owner, stores) = world.idle_beside_a_stand_in()?;
+        for link in world.open_links(owner, stores) {
+            world.links[link].hold_up(FOR_GOOD);
+        }
+        world.expect_to_keep(owner)
+    });
+}
+
+#[test]
+fn nor_do_links_that_come_back_for_too_short_a_time_to_carry_a_beat() {
+    holds_on_six(&[Bug::OwnerNeverDefends], DEPOSED, |world| {
+        let (owner, stores) = world.idle_beside_a_stand_in()?;
+        let host = world.programs[owner].host;
+        for _ in 0..6 {
+            stores.into_iter().for_each(|it| world.cut(host, it, FOR_GOOD));
+            let time = ms(4000) + world.rng.up_to(ms(3000));
+            world.run_for(time)?;
+            if world.owner() != Some(owner) {
+                return Err(DEPOSED.into());
+            }
+            for store in stores {
+                (world.cuts[host][store], world.cuts[store][host]) = (world.now, world.now);
+            }
+            let dialled = world.links.len();
+            world.open_links(owner, stores).into_iter().for_each(|it| world.report_down(it));
+            world.run_until("a new link", PATIENCE, |world| {
+                world.links[dialled..].iter().any(|it| it.program == owner && it.number.is_some())
+            })?;
+            world.run_for(ms(20))?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn no_read_waits_for_a_pulse() {
+    holds_on_six(&[], "", |world| {
+        let owner = world.pulse_alone()?;
+        world.mesh.has_stalled_disks = true;
+        (0..20).try_for_each(|_| {
+            world.run_for(ms(1100))?;
+            world.read_a_key(owner);
+            world.run_until("a read", ms(50), |it| it.programs[owner].calls.is_empty())
+        })
+    });
+}
+
+#[test]
+fn nor_does_a_close() {
+    holds_on_six(&[], "", |world| {
+        let owner = world.pulse_alone()?;
+        world.close_in_an_outage(owner, ms(3000))
+    });
+}
+
+#[test]
+fn nor_does_a_close_wait_for_an_idle_owners_reading() {
+    holds_on_six(&[], "", |world| {
+        let owner = world.write_alone(world.homes()[0])?;
+        world.close_in_an_outage(owner, ms(22_000))
+    });
+}
+
+#[test]
+fn an_owner_beats_in_a_transaction_that_began_while_the_mesh_was_silent() {
+    holds_on_six(&[], "", |world| {
+        let owner = world.write_alone(world.homes()[0])?;
+        world.mesh.down_until = FOR_GOOD;
+        // For longer than a small count of ticks could last.
+        world.run_for(ms(50_000))?;
+        // The instance stands still, as it does in a transaction.
+        let copies = &mut world.cores(owner).copies;
+        let beats = [(); 4].map(|()| {
+            copies.tick();
+            let sent = Vec::from_iter(std::iter::from_fn(|| copies.next_output()));
+            sent.iter().any(|it| matches!(it, CopiesOutput::Send(_, ToStore::Beat { .. })))
+        });
+        match beats {
+            [false, _, true, true] => Ok(()),
+            _ => Err(format!("its beats were {beats:?}")),
+        }
     });
 }
 

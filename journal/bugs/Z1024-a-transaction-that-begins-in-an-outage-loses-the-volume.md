@@ -1,0 +1,15 @@
+# A long transaction that begins in an outage of the cell loses the volume
+
+Status: fixed, and never released
+Found by: a tester of [pulses](../pulses.md)
+
+**How it shows.** The cell is down for 21 s, an idle owner begins a transaction of 15 s, and the cell comes back. A standby takes over, and the transaction ends
+`fenced`. Nothing that was acked is lost.
+
+**Cause.** The unanswered reading marked the mesh as silent, which stops the beats. Only the volume could clear that mark, and the transaction held it.
+
+**Fix.** The volume repeats that word at each of its ticks, and it lapses at the third beat after the last.
+
+**Test.** `an_owner_beats_in_a_transaction_that_began_while_the_mesh_was_silent`, in the simulator.
+
+**Cost.** An owner that is cut off from the mesh is not replaced until its long transaction has ended.
