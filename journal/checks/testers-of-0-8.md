@@ -38,11 +38,13 @@ Each tester of a fix also read the existing tests that it had changed. All were 
 A second reader found those restored tests stricter than before, but for two checks that stay looser than in 0.7, since a spare may now be called early.
 `await_copies` accepts more than three copies if all homes hold, and the test of a busy volume's spare no longer asserts exactly three.
 
-## Two tests that were wrong
+## Tests that were wrong
 
 - Seed 1698 of the simulator's spills said that a boot with a refused disk had fenced an owner. That boot's last look at the disk was at 318.1 ms, the damage came at 319.3,
   and its fence landed at 324.7. No boot can prevent that, and the judge already excused it for segments. It now does for logs and checkpoints too, only if the disk was sound at every operation before the fence,
   and the boot then read a damaged file and ended with `corrupt`. A second reader asked for those last two conditions. It also asked why that boot's last look only listed the files before it refused, which nobody has followed up.
+- Seed 1420 said the same. That boot had seen damage at 2.2 s, which was healed. Its last look, at 2.94 s, was wholly sound. Its fence took until 3.88 s to land, and new damage came at 3.73 s.
+  The judge held the old damage against it, and now counts only the last look. Damage that remains is still there at that look.
 - `one_liar_cannot_lock_an_account_for_ever` took a stamp's counter to be the next one, but a pause now skips one. It waits for the counter that it has seen, which the second reader found as strict.
 
 ## A test that raced

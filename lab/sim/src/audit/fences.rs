@@ -24,7 +24,7 @@ pub struct FenceWatch {
     ignored: Vec<FileName>,
     /// Whether its host kept the true files from it, in each of its last two looks since the fence. A refusal takes two.
     misled: [bool; 2],
-    /// A log or a checkpoint on its disk was damaged during one of its operations before the fence.
+    /// A log or a checkpoint on its disk was damaged during one of the operations of its last look before the fence.
     could_see_damage: bool,
     /// It has read a damaged one since the fence.
     has_read_damage: bool,
@@ -35,7 +35,11 @@ impl World {
     pub fn note_check(&mut self, id: ProgramId, op: &DiskOp) {
         let is_damaged = self.has_a_damaged_chain(id);
         let (disk, watch) = (self.disk(id), self.audit.fences.entry(id).or_default());
-        watch.could_see_damage |= is_damaged && watch.fenced_at.is_none();
+        if watch.fenced_at.is_none() {
+            // Damage that has been healed since an earlier look is no reason to hold a fence back.
+            watch.could_see_damage &= !matches!(op, DiskOp::List { .. });
+            watch.could_see_damage |= is_damaged;
+        }
         if let (DiskOp::Read { file, .. }, Some(_)) = (op, watch.fenced_at) {
             watch.has_read_damage |= !file.is_segment() && disk.flaw(*file).flatten().is_some();
         }
