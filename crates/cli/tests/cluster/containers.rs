@@ -7,6 +7,7 @@ use crate::support::{
 };
 use serde_json::json;
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 use tallyguard_platform::tied_command;
 
@@ -88,12 +89,12 @@ fn nor_if_the_container_has_bound_a_folder_above_it() {
     mount_another_disk_at("volume a");
 }
 
-/// The volume is at that path in what the container has bound.
-fn mount_another_disk_at(within: &str) {
+/// The machine is itself a namespace.
+fn machine_that_may_mount() -> Option<(Process, Mesh)> {
     if run(container().arg("true")).code != Some(0) {
-        return eprintln!("SKIPPED a test of a container: `unshare` cannot make one here");
+        eprintln!("SKIPPED a test of a container: `unshare` cannot make one here");
+        return None;
     }
-    // The machine is itself a namespace, in which the test may mount.
     let mesh = Mesh::empty();
     fs::create_dir(mesh.scratch("sockets")).unwrap();
     let mut dev = tied_command("unshare");
@@ -107,15 +108,41 @@ fn mount_another_disk_at(within: &str) {
         "--nodes=3",
     ]);
     dev.arg("--dir").arg(&mesh.dir).env("TALLYGUARD_PLATFORM_DIR", mesh.scratch("sockets"));
-    let machine = Process::spawn(&mut dev).expect_ready();
+    Some((Process::spawn(&mut dev).expect_ready(), mesh))
+}
+
+fn mount_on(machine: &Process, words: &[&str], at: &Path) {
+    let mut mount = Command::new("nsenter");
+    mount.args(["--preserve-credentials", "--user", "--mount", "--target"]);
+    run(mount.arg(machine.pid().to_string()).arg("mount").args(words).arg(at)).ok();
+}
+
+#[test]
+fn a_second_launch_watches_the_paths_that_the_first_had() {
+    let Some((machine, mesh)) = machine_that_may_mount() else { return };
+    if kernel_is_before_6_8() {
+        return eprintln!("SKIPPED a test of a second launch: mounts have no unique ids here");
+    }
+    let [disk, second, empty] = ["disk", "second", "empty"].map(|name| mesh.scratch(name));
+    [&disk, &second, &empty].into_iter().for_each(|it| fs::create_dir(it).unwrap());
+    mount_on(&machine, &["--bind", disk.to_str().unwrap()], &second);
+    let steps = r#""$@" < /dev/null > /dev/null && touch ended && until [ -e covered ]; do sleep 0.1; done"#;
+    let launch = kv_after(&mesh, steps, SOCKETS);
+    eventually("the first launch has ended", || mesh.scratch("ended").exists().then_some(()));
+    mount_on(&machine, &["--bind", empty.to_str().unwrap()], &second);
+    fs::write(mesh.scratch("covered"), "").unwrap();
+    let mut kv = Program::of(launch).booted();
+    kv.put("key", "acked");
+    copy_files(&disk, &empty);
+    assert_eq!(kv.call(json!({"op": "put", "key": "key", "value": "lost"}))["error"], "io");
+}
+
+/// The volume is at that path in what the container has bound.
+fn mount_another_disk_at(within: &str) {
+    let Some((machine, mesh)) = machine_that_may_mount() else { return };
     let bind = "mkdir -p disk/other inside && mount --bind disk inside";
     let mut kv = Program::of(kv_at(&mesh, &format!("inside/{within}"), bind, SOCKETS)).booted();
-    let mount = |words: &[&str], at: &str| {
-        let mut mount = Command::new("nsenter");
-        mount.args(["--preserve-credentials", "--user", "--mount", "--target"]);
-        run(mount.arg(machine.pid().to_string()).arg("mount").args(words).arg(mesh.scratch(at)))
-            .ok();
-    };
+    let mount = |words: &[&str], at: &str| mount_on(&machine, words, &mesh.scratch(at));
     mount(&["-t", "tmpfs", "none"], "inside");
     mount(&["-t", "tmpfs", "none"], "disk/other");
     mount(&["--bind", mesh.scratch("disk").to_str().unwrap()], "disk");

@@ -1,7 +1,7 @@
 //! An enclave's one directory. The host owns it, and may fill it with traps.
 
 use crate::file_id::{FileId, look_up, path_of};
-use crate::mount_source::MountSource;
+use crate::mount_source::{MountOrigin, MountSource};
 use rustix::fs::{AtFlags, CWD, FlockOperation, Mode, OFlags};
 use rustix::io::Errno;
 use std::fs::File;
@@ -116,10 +116,11 @@ impl Dir {
     /// If its path is not this process's to follow, watches it through the `mountinfo` that `tables` gives.
     pub(crate) fn watch_mount(
         mut self,
-        tables: impl FnOnce() -> Option<[File; 2]>,
+        tables: impl FnOnce() -> Option<(MountOrigin, [File; 2])>,
     ) -> io::Result<Self> {
         if let Some(opened) = Arc::get_mut(&mut self.0).filter(|it| !it.reachable) {
-            opened.source = tables().map_or(Ok(None), |it| MountSource::of(&opened.fd, it))?;
+            opened.source = tables()
+                .map_or(Ok(None), |(origin, tables)| MountSource::of(&opened.fd, origin, tables))?;
         }
         Ok(self)
     }

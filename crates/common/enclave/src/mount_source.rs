@@ -39,6 +39,8 @@ pub struct MountOrigin {
     mount: MountLine,
     /// Nothing tells which of them the container was given. There are none if only it has that file system.
     paths: Vec<MachinesPath>,
+    /// Where those paths start. An enclave may have been given another root.
+    root: FileId,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -46,8 +48,6 @@ struct MachinesPath {
     top: OsString,
     /// The devices and points of the other mounts that there were above it and inside it.
     old_mounts: BTreeSet<(Vec<u8>, OsString)>,
-    /// Whether this process could follow it.
-    is_visible: bool,
 }
 
 /// Applies the rule again and again, for an enclave.
@@ -61,10 +61,13 @@ pub(crate) struct MountSource {
     lines: Mutex<usize>,
 }
 
+fn own_root() -> io::Result<FileId> {
+    Ok(look_up(CWD, Path::new("/"))?.0)
+}
+
 impl MountSource {
-    pub fn of(dir: impl AsFd, tables: [File; 2]) -> io::Result<Option<Self>> {
+    pub fn of(dir: impl AsFd, origin: MountOrigin, tables: [File; 2]) -> io::Result<Option<Self>> {
         let Some(dir) = BoundDirectory::of(dir, &tables)? else { return Ok(None) };
-        let origin = dir.origin(&tables)?;
         Ok(Some(Self { tables, dir, origin, lines: EVERY_LINE.into() }))
     }
 
@@ -119,11 +122,19 @@ impl BoundDirectory {
             let near = table.lines().iter().filter(is_near).filter(leads_elsewhere);
             MachinesPath {
                 old_mounts: near.map(|it| (it.device.clone(), it.point.clone())).collect(),
-                is_visible: look_up(CWD, &top.join(&self.within)).is_ok_and(|it| it.0 == self.id),
                 top: top.into(),
             }
         };
-        Ok(MountOrigin { paths: tops.into_iter().map(note).collect(), mount })
+        Ok(MountOrigin { paths: tops.into_iter().map(note).collect(), mount, root: own_root()? })
+    }
+
+    /// Leaves out the mounts that cannot matter to it, of which a machine may have thousands.
+    pub fn narrow(&self, mut origin: MountOrigin) -> MountOrigin {
+        for it in &mut origin.paths {
+            let path = Path::new(&it.top).join(&self.within);
+            it.old_mounts.retain(|(_, point)| path.starts_with(point));
+        }
+        origin
     }
 
     /// Whether it has left the place that it had when its mount had that `origin`.
@@ -134,7 +145,7 @@ impl BoundDirectory {
     /// If it is in place by so many `lines` of the machine's table, how many of them it took to tell.
     fn in_place_by(
         &self,
-        MountOrigin { mount, paths }: &MountOrigin,
+        MountOrigin { mount, paths, root }: &MountOrigin,
         [hosts, machines]: &[File; 2],
         lines: usize,
     ) -> io::Result<Option<usize>> {
@@ -153,7 +164,7 @@ impl BoundDirectory {
             let was_hidden = is_old && !Path::new(&it.top).starts_with(&end.point);
             if was_hidden || end.path_to(mount, &self.within).as_ref() == Some(&path) {
                 is_reached = true;
-            } else if it.is_visible.then(|| self.finds_rival(&path)).flatten().unwrap_or(!is_old) {
+            } else if self.finds_rival(*root, &path).unwrap_or(!is_old) {
                 return Ok(None);
             }
         }
@@ -161,7 +172,8 @@ impl BoundDirectory {
     }
 
     /// Whether another directory is there, with anything in it. None if this process cannot tell.
-    fn finds_rival(&self, path: &Path) -> Option<bool> {
+    fn finds_rival(&self, root: FileId, path: &Path) -> Option<bool> {
+        own_root().ok().filter(|own| *own == root)?;
         match look_up(CWD, path) {
             Err(Errno::NOENT) => Some(false),
             Ok((found, _)) if found != self.id => Some(path.read_dir().ok()?.next().is_some()),

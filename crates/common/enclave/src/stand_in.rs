@@ -33,7 +33,7 @@ pub struct Handover {
 
 /// Follows the [`Handover`] if the host has other mounts than the platform. Comes with the `mountinfo` of each.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct HostsMounts;
+pub struct HostsMounts(pub crate::MountOrigin);
 
 /// How far an enclave has come since its handover. It sends one byte at each stage, so the number of
 /// unread bytes is the stage.
@@ -95,7 +95,11 @@ fn receive_handover() -> io::Result<Enclave> {
     let kept = platform.try_clone_to_owned().inspect(report_stage);
     *STAGE_SOCKET.lock().unwrap_or_else(PoisonError::into_inner) = kept.ok();
     // A platform that has no table to send shuts the socket.
-    let tables = || channel::receive(platform).ok().map(|(HostsMounts, it)| it.map(Into::into));
+    let tables = || {
+        channel::receive(platform)
+            .ok()
+            .map(|(HostsMounts(origin), it)| (origin, it.map(Into::into)))
+    };
     let dir = Dir::from_fd(dir).and_then(|dir| dir.watch_mount(tables));
     rustix::stdio::dup2_stdin(stdin)?;
     Ok(Enclave { credentials, settings, dir: dir? })

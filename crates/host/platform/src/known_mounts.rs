@@ -58,22 +58,30 @@ impl KnownMounts {
         Ok(Self(Mutex::new(Mounts { origins, notes })))
     }
 
-    /// Whether `dir` has moved since the first launch from its mount. `tables` are the host's and the machine's.
-    pub fn has_moved(&self, dir: BorrowedFd, tables: &[File; 2]) -> io::Result<bool> {
-        let Some((id, bound)) = MountOrigin::id_of(dir)?.zip(BoundDirectory::of(dir, tables)?)
-        else {
-            return Ok(false);
-        };
-        let first = self.lock().origins.get(&id).cloned();
-        if let Some(origin) = first {
+    /// Where the mount of `dir` came from at its first launch. Fails if `dir` has moved since. `tables` are the host's
+    /// and the machine's.
+    pub fn origin_of(
+        &self,
+        dir: BorrowedFd,
+        tables: &[File; 2],
+    ) -> io::Result<Option<MountOrigin>> {
+        let Some(bound) = BoundDirectory::of(dir, tables)? else { return Ok(None) };
+        let id = MountOrigin::id_of(dir)?;
+        if let Some(first) = id.and_then(|id| self.lock().origins.get(&id).cloned()) {
+            if !bound.has_left(&first, tables)? {
+                return Ok(Some(bound.narrow(first)));
+            }
             // One whose own path can be followed is plainly in place.
-            return Ok(!Dir::is_reachable(dir)? && bound.has_left(&origin, tables)?);
+            if !Dir::is_reachable(dir)? {
+                let why = "the machine has moved or replaced the directory; restart the container";
+                return Err(io::Error::other(why));
+            }
         }
         let origin = bound.origin(tables)?;
-        if let Err(error) = self.lock().add(id, origin) {
+        if let Some(Err(error)) = id.map(|id| self.lock().add(id, origin.clone())) {
             tracing::warn!(%error, "cannot note a container's mount for the next platform");
         }
-        Ok(false)
+        Ok(Some(bound.narrow(origin)))
     }
 
     fn lock(&self) -> MutexGuard<'_, Mounts> {
@@ -87,7 +95,7 @@ impl Mounts {
         while is_full && self.origins.len() > MOST_MOUNTS / 2 {
             self.origins.pop_first();
         }
-        self.origins.entry(id).or_insert(origin);
+        self.origins.insert(id, origin);
         let Some(notes) = &mut self.notes else { return Ok(()) };
         notes.open = Some(match notes.open.take().filter(|_| !is_full) {
             Some(file) => notes.append(file, self.origins.range(id..=id))?,

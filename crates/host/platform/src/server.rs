@@ -54,7 +54,7 @@ struct Approved {
     image: Arc<File>,
     further: Vec<Arc<File>>,
     handover: Handover,
-    mounts: Option<[File; 2]>,
+    mounts: Option<(HostsMounts, [File; 2])>,
 }
 
 impl Server {
@@ -190,11 +190,12 @@ impl Server {
         if is_limited {
             sandbox::check_hides(&self.secrets_path, Some(dir))?;
         }
-        let mounts = other_mounts(&place.host);
-        if mounts.as_ref().map_or(Ok(false), |tables| self.mounts.has_moved(dir, tables))? {
-            let why = "the machine has moved or replaced the directory; restart the container";
-            return Err(LaunchError::Io(why.into()));
-        }
+        let mounts = match other_mounts(&place.host) {
+            Some(tables) => {
+                self.mounts.origin_of(dir, &tables)?.map(|it| (HostsMounts(it), tables))
+            }
+            None => None,
+        };
         let manifest = credentials.identity().manifest;
         let admit = |(signed, offered)| self.admit_further(signed, offered, place);
         let file_names = manifest.files().iter().map(|file| file.name.clone()).collect();
@@ -250,8 +251,8 @@ impl Approved {
         shim.announce_handover()?;
         channel::send(&enclave, &self.handover, &[dir.as_fd(), stdin.as_fd()])?;
         // An enclave that does not need it may have hung up by now.
-        self.mounts.inspect(|[hosts, own]| {
-            _ = channel::send(&enclave, &HostsMounts, &[hosts.as_fd(), own.as_fd()])
+        self.mounts.inspect(|(origin, [hosts, own])| {
+            _ = channel::send(&enclave, origin, &[hosts.as_fd(), own.as_fd()])
         });
         Ok(())
     }

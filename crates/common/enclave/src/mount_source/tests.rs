@@ -19,13 +19,15 @@ fn watch(within: &str, real: &Path, at_first: &[&str]) -> MountSource {
     let tables = [table(&["9 8 8:2 /v /data\n"]), table(at_first)];
     let mount = MountLine::with_id(&tables[0], 9).unwrap().unwrap();
     let dir = BoundDirectory { id: look_up(CWD, real).unwrap().0, mount, within: within.into() };
-    let origin = dir.origin(&tables).unwrap();
+    let origin = dir.narrow(dir.origin(&tables).unwrap());
     MountSource { tables, dir, origin, lines: EVERY_LINE.into() }
 }
 
-/// No process can follow these paths.
+/// For a process that cannot follow the machine's paths.
 fn has_left(within: &str, at_first: &[&str], now: &[&str]) -> bool {
-    has_left_for(&watch(within, "/".as_ref(), at_first), now)
+    let mut watch = watch(within, "/".as_ref(), at_first);
+    watch.origin.root = look_up(CWD, "/proc".as_ref()).unwrap().0;
+    has_left_for(&watch, now)
 }
 
 fn has_left_for(watch: &MountSource, now: &[&str]) -> bool {
