@@ -18,6 +18,9 @@ use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::ids::{Digest, VolumeId};
 use tallyguard_protocol::store_settings::SEED_SUFFIX;
 
+/// About what a volume with segments keeps free, beside a share of its size.
+const FIXED_RESERVE: u64 = 100 << 20;
+
 /// Copies the volume's files from `disk`, which it leaves as it is. Returns how many bytes they have.
 ///
 /// `held` is the last head that the store has read, if it holds that. The old program may have written since.
@@ -34,7 +37,7 @@ pub fn seed(
     }
     let logs = files.iter().filter(|file| file.kind == FileKind::Log);
     let writes = logs.map(|&log| last_write(volume, disk, log)).collect::<Result<Vec<_>>>()?;
-    let Some(latest) = writes.into_iter().flatten().max() else {
+    let Some((latest, has_copies)) = writes.into_iter().flatten().max() else {
         return Err(invalid!(
             "{disk:?} has no log that a store could check; it must be this volume's directory, and \
              a program of release 0.7 or later must have written to it"
@@ -49,9 +52,12 @@ pub fn seed(
     let names = Vec::from_iter(files.iter().map(FileName::to_string));
     let lengths = names.iter().map(|name| Ok(disk.join(name).metadata()?.len()));
     let bytes = lengths.sum::<Result<u64>>()?;
-    // A launch must write before it can serve, and a deletion needs room too. With no segments, all is rewritten at once.
-    let rewritten =
-        if files.iter().any(|file| file.is_segment()) { bytes / 8 } else { bytes + bytes / 4 };
+    // Files that were written with copies had room in that space. For others this is a guess, and the launch decides.
+    let rewritten = match files.iter().any(|file| file.is_segment()) {
+        _ if has_copies => 0,
+        true => bytes / 8 + (bytes / 2).min(FIXED_RESERVE),
+        false => bytes + bytes / 4,
+    };
     if bytes + rewritten > space {
         return Err(invalid!(
             "the volume's files take {}, which leaves too little of its space of {}; sign it with a \
@@ -168,14 +174,16 @@ fn extend(kept: &Path, given: &Path, part: Range<u64>) -> io::Result<()> {
     to.sync_data()
 }
 
-/// The counter of its last write. None unless it starts with a record whose digest needs no key.
-fn last_write(volume: VolumeId, disk: &Path, log: FileName) -> Result<Option<u64>> {
+/// The counter of its last write, and whether that had copies. None unless it starts with a record whose digest needs no key.
+fn last_write(volume: VolumeId, disk: &Path, log: FileName) -> Result<Option<(u64, bool)>> {
     let mut reader = BufReader::new(File::open(disk.join(log.to_string()))?);
     let (mut scanner, mut last) = (LogScanner::new(volume, log), None);
     while let mut bytes @ [_, ..] = reader.fill_buf()? {
         let length = bytes.len();
         match scanner.next_record(&mut bytes) {
-            Ok(Some(record)) if !record.is_ack_proof => last = Some(counter_of(record.digest)),
+            Ok(Some(record)) if !record.is_ack_proof => {
+                last = Some((counter_of(record.digest), record.inventory.group.is_some()))
+            }
             Ok(_) => {}
             Err(_) => break,
         }

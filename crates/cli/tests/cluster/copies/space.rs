@@ -1,7 +1,8 @@
-use super::signing::sign;
+use super::signing::{json_of, sign};
 use super::{on_host, with_hosts};
-use crate::support::{Program, eventually};
+use crate::support::{Mesh, Program, eventually};
 use serde_json::{Value, json};
+use std::path::PathBuf;
 use tallyguard_ops::stores::signing::LEAST_SPACE;
 
 /// Repeats the request while merges make room.
@@ -81,4 +82,30 @@ fn a_launch_with_a_nearly_outgrown_space_leaves_a_writer() {
         let answer = settled(writer, &json!({"op": "put", "key": "new", "value": "x"}));
         assert_eq!(answer["ok"], true, "nobody can write: {answer}");
     });
+}
+
+/// Files that take so many `megabytes`, in the directory `disk`.
+fn write_with_one_copy(mesh: &Mesh, megabytes: u32) -> PathBuf {
+    let disk = mesh.scratch("disk");
+    let mut kv = mesh.kv("ledger", &disk).booted();
+    (0..megabytes).for_each(|key| _ = kv.put(&key.to_string(), &"x".repeat(1_000_000)));
+    kv.finish();
+    disk
+}
+
+#[test]
+fn a_first_launch_with_copies_and_no_room_leaves_the_old_manifest_working() {
+    let mesh = with_hosts(3);
+    let disk = write_with_one_copy(&mesh, 60);
+    sign(&mesh, &format!("--volume ledger --copies 3 --space {}", LEAST_SPACE.0)).ok();
+    std::fs::rename(mesh.scratch("manifests"), mesh.scratch("small")).unwrap();
+    // The seed's guess passes with a space that no store ever hears of.
+    sign(&mesh, "--volume ledger --copies 3 --space 1GiB").ok();
+    let seed = "volume seed --machine host-1 --manifest manifests/ledger.manifest --disk disk";
+    json_of(&mesh, seed);
+    let launch =
+        ["run", "kv", "--manifest=small/ledger.manifest", "--machine=host-0", "--timeout=120"];
+    let refused = Program::start(&mut mesh.command(&launch));
+    assert!(refused.boot.to_string().contains("one copy still works"), "{}", refused.boot);
+    mesh.kv("ledger", &disk).booted().put("key", "acked");
 }

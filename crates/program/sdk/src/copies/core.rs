@@ -368,10 +368,9 @@ impl CopiesCore {
             && let Some(reply) = search.drive(&mut boot.files, &mut self.links)
         {
             // One zone's word must not keep a full volume from the launch that would delete.
-            if self.links.span_two_zones(search.with_more_space) {
-                let word = StoresWord::SpaceWasRaised { own: self.space.quota() };
-                self.links.outputs.push_back(CopiesOutput::Word(word));
-            }
+            let was_raised = self.links.span_two_zones(search.with_more_space);
+            let word = StoresWord::Space { own: self.space.quota(), was_raised };
+            self.links.outputs.push_back(CopiesOutput::Word(word));
             boot.search = None;
             let needs = boot.files.whole().filter(|_| !boot.is_renewing);
             let outgrown = needs.and_then(|it| self.space.check(it).err());

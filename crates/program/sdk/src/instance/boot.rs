@@ -54,8 +54,8 @@ pub(super) struct DiskCheck {
     signed_group: Option<SignedGroup>,
     pub options: Options,
     pub recovered: RecoveredHeads,
-    /// The launch's signed space, if a larger one has been signed.
-    pub earlier_space: Option<u64>,
+    /// The signed space, and whether stores know of a larger one.
+    pub space: Option<(u64, bool)>,
     /// None with copies, whose receipts stand for it.
     segments: Option<SegmentCheck>,
     purpose: Purpose,
@@ -92,7 +92,7 @@ impl DiskCheck {
             signed_group: group,
             options,
             recovered: RecoveredHeads::default(),
-            earlier_space: None,
+            space: None,
             purpose,
             stage: CheckStage::Listing,
             head: Record::UNBORN,
@@ -326,9 +326,19 @@ impl DiskCheck {
         Ok(Some(DiskOp::Sync(self.loaded.files())))
     }
 
-    /// A launch that could only delete must not depose an owner, or go before a standby, that can write.
+    /// A launch that could only delete must not depose an owner, go before a standby, or shut out a manifest, that can write.
     fn check_the_space(&mut self) -> Result<(), Error> {
-        let Some(space) = self.earlier_space.take() else { return Ok(()) };
+        let has_one_copy = self.loaded.inventory.as_ref().is_some_and(|it| it.group.is_none());
+        let (space, remedy) = match self.space.take() {
+            Some((space, true)) => (
+                space,
+                ", and a larger one has been signed; launch it with the volume's latest manifest, or",
+            ),
+            Some((space, false)) if has_one_copy => {
+                (space, "; its manifest with one copy still works, so use that, or")
+            }
+            _ => return Ok(()),
+        };
         let (store, limits) = (&self.loaded.store, self.options.spills.with_copies());
         let chain = self.loaded.sources.iter().map(|source| source.used.length()).sum();
         let segments = store.runs().is_layered().then(|| {
@@ -355,8 +365,8 @@ impl DiskCheck {
             return Ok(());
         }
         Err(Error::BadLaunch(format!(
-            "this manifest's signed space of {space} bytes leaves the volume no room to write, and a larger \
-             one has been signed; launch it with the volume's latest manifest, or sign a larger --space"
+            "this manifest's signed space of {space} bytes leaves the volume no room to write{remedy} \
+             sign a larger --space"
         )))
     }
 

@@ -27,10 +27,12 @@ pub enum StoresWord {
     AskTheMesh,
     /// Stores in two zones say that the head names a later group than this launch's.
     GroupIsReplaced,
-    /// Stores in two zones know of a manifest with a larger space. It comes just before the end of a listing.
-    SpaceWasRaised {
+    /// The signed space. It comes just before the end of a listing.
+    Space {
         /// This launch's, in bytes.
         own: u64,
+        /// Stores in two zones know of a manifest with a larger one.
+        was_raised: bool,
     },
 }
 
@@ -42,8 +44,8 @@ impl Instance {
                 return owner.healing.iter_mut().for_each(Healing::note_progress);
             }
             (StoresWord::ShowLife, Storage::Owning(owner)) => owner.show_life(&mut self.bare),
-            (StoresWord::SpaceWasRaised { own }, Storage::Booting(check)) => {
-                return check.earlier_space = Some(own);
+            (StoresWord::Space { own, was_raised }, Storage::Booting(check)) => {
+                return check.space = Some((own, was_raised));
             }
             _ => {}
         }
