@@ -1,6 +1,7 @@
 //! The pipe that is a hook's output. Its end shows that no process of the hook has that any more.
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{Mode, fchmod};
 use std::fs::File;
 use std::io::{self, ErrorKind, PipeReader, PipeWriter, Read, Write};
 use std::time::Duration;
@@ -17,6 +18,8 @@ pub(super) struct HookOutput {
 impl HookOutput {
     pub fn open(&mut self) -> io::Result<PipeWriter> {
         let (pipe, hooks_end) = io::pipe()?;
+        // So that another user's step can open `/dev/stderr`. Nobody else has a path to the pipe.
+        fchmod(&hooks_end, Mode::from_raw_mode(0o622))?;
         *self = Self { pipe: Some(pipe), room: vec![0; PIPE_SIZE] };
         Ok(hooks_end)
     }

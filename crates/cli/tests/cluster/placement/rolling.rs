@@ -342,3 +342,15 @@ fn another_users_command_is_no_daemon_whatever_its_output() {
         .run("rollout next --among main --timeout 10 -- false")
         .fails(3, "a hook of one that was stopped");
 }
+
+#[test]
+fn another_users_command_can_open_a_hooks_output() {
+    if !rustix::process::geteuid().is_root() {
+        return io::stderr().write_all(b"SKIPPED a test of two users: it needs root\n").unwrap();
+    }
+    let cells = ThreeCells::start();
+    let hook = "setpriv --reuid 65534 --regid 65534 --clear-groups sh -c \
+        'expr 600 + 1 > /dev/stdout; expr 600 + 2 > /dev/stderr'; exit 1";
+    let said = run(cells.command("rollout next --among main -- sh -c").arg(hook)).stderr;
+    assert!(said.contains("601\n602\n"), "{said}");
+}
