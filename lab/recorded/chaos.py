@@ -1517,7 +1517,9 @@ class Tenant:
         await owner.kill()
         await self.probe(await self.copy(self.disk))
         for file in list(aside.iterdir()):
-            file.rename(self.disk / file.name)
+            # The healing may have reused the name of a file that held nothing acked.
+            if not (self.disk / file.name).exists():
+                file.rename(self.disk / file.name)
 
     async def wreck_files(self, owner: Instance) -> None:
         """Damages the running program's files for good. If it cannot boot again, the volume is
