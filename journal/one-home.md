@@ -95,10 +95,12 @@ Reading the code and trying it on real processes found six faults that are fixed
 | It was copied by hard links, or cloned to another device | Refuses | Not tried | Not tried |
 | It was copied by a snapshot or by reflinks | Not tried | Refuses | Not tried |
 
+Btrfs has since been given [the numbers of its block devices](bugs/Z1042-a-btrfs-clone-passed-for-the-home.md), so it resumes after a new mount, and refuses a clone on another device.
+
 ## What is left
 
 - [A copy of a log of 0.6](bugs/Z67-a-copy-of-a-log-of-0.6-resumes.md) resumes.
-- [Some file systems change a directory's numbers](bugs/Z68-a-home-loses-its-numbers.md), and then a member's own directory must be adopted.
+- [Overlayfs changes a directory's numbers](bugs/Z68-a-home-loses-its-numbers.md), so a member's own directory may need an adoption, and a clone may not.
 - A wrong adoption is an old disk. `after_a_wrong_adoption_a_recovery_from_the_old_disks_loses_writes_and_honest_volumes_refuse` asserts the outcome.
 - A supervisor that is paused, or whose look at the path hangs, tells the node nothing. A supervisor of 0.6 tells it only of a change that it could follow.
 - A majority whose old disks stay read-only during a live change needs a recovery (J64).

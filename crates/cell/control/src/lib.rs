@@ -2,9 +2,10 @@
 //!
 //! Operators' tools depend on this crate, and not on the node. The node uses it too, so it is
 //! trusted code.
-#![forbid(unsafe_code)]
 
 pub mod admin_client;
+#[allow(unsafe_code)]
+mod btrfs;
 pub mod data_dir;
 pub mod home;
 pub mod keeper;

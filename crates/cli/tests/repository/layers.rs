@@ -118,6 +118,7 @@ fn unsafe_code_is_forbidden_outside_the_modules_that_call_c() {
     for &name in PRODUCT {
         let sources = root().join("crates").join(name).join("src");
         let rules: &[&str] = match name {
+            "cell/control" => &["#[allow(unsafe_code)]\nmod btrfs;"],
             "host/platform" => &["#[allow(unsafe_code)]\nmod sys;"],
             "program/sdk" => &[
                 "#[allow(unsafe_code)]\nmod death_mark;",

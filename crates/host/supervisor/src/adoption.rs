@@ -33,7 +33,7 @@ impl CopiedLogs {
 
     pub fn adopt(self) -> Result<()> {
         self.homes.iter().try_for_each(|name| {
-            home::claim(&self.dir, name)
+            home::adopt(&self.dir, name)
                 .with_context(|| format!("cannot write {:?}", self.path().join(name)))
         })
     }

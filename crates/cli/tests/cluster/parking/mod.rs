@@ -4,6 +4,7 @@ mod copies;
 mod data_paths;
 mod disks;
 mod hostile;
+mod new_mounts;
 mod recoveries;
 mod rollouts;
 mod second_launches;

@@ -123,19 +123,6 @@ fn a_home_outlasts_a_power_cut_and_a_new_number_for_its_device() {
 }
 
 #[test]
-#[should_panic = "the home was not found"]
-fn known_issue_a_home_on_btrfs_outlasts_a_new_mount_of_the_same_device() {
-    let scratch = tempfile::tempdir().unwrap();
-    let at = scratch.path().join("disk");
-    let disk = SmallDisk::btrfs(&at).expect("the home was not found, since the test was skipped");
-    home::claim(&Dir::at(&disk.path).unwrap(), "member.home").unwrap();
-    let find = || home::find(&Dir::at(&disk.path).unwrap(), "member.home").unwrap();
-    assert_eq!(find(), HomeFile::Here);
-    disk.mount_again(&at);
-    assert_eq!(find(), HomeFile::Here, "the home was not found");
-}
-
-#[test]
 fn an_empty_directory_makes_no_plan_and_the_disk_before_it_loses_nothing() {
     let ((mesh, old), new) = (prepare_a_change(|_| {}), tempfile::tempdir().unwrap());
     cut_the_power_in_a_change(new.path(), &mesh);

@@ -8,6 +8,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use tallyguard_platform::tied_command;
 
+const MOUNT_OVERLAY: &str =
+    r#"mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work none "$0""#;
+
 pub struct SmallDisk {
     /// Holds the mount namespace, which needs no privilege where user namespaces are allowed.
     holder: Process,
@@ -96,6 +99,36 @@ impl SmallDisk {
             while [ "$(stat -c %d "$0")" = "$number" ]; do
                 umount "$0" && mount -t tmpfs none "$0" && mount "$device" "$0" || exit
             done"#;
+        self.run_beside(script, at);
+    }
+
+    /// Mounts a clone of the disk that is `at` in its place, from another device.
+    pub fn swap_for_a_clone(&self, at: &Path) {
+        let script = r#"exec 3< "$(findmnt -no SOURCE "$0")" && sync -f "$0" &&
+            cp --sparse=always "$0.image" "$0.clone" && umount "$0" && mount -o loop "$0.clone" "$0""#;
+        self.run_beside(script, at);
+    }
+
+    pub fn overlay(at: &Path) -> Option<Self> {
+        let script = format!(
+            r#"mkdir "$0.layers" && mount -t tmpfs none "$0.layers" && cd "$0.layers" &&
+            mkdir lower upper work && {MOUNT_OVERLAY}"#
+        );
+        Self::hold(at, "-m", &script, "of overlayfs: it needs root")
+    }
+
+    /// Like [`Self::mount_again`], for an [overlay](Self::overlay).
+    pub fn overlay_again(&self, at: &Path) {
+        let script = format!(
+            r#"cd "$0.layers" && number=$(stat -c %d "$0") &&
+            while [ "$(stat -c %d "$0")" = "$number" ]; do
+                umount "$0" && mount -t tmpfs none "$0" && {MOUNT_OVERLAY} || exit
+            done"#
+        );
+        self.run_beside(&script, at);
+    }
+
+    fn run_beside(&self, script: &str, at: &Path) {
         let mut shell = Command::new("nsenter");
         shell.args(["-m", "-t", &self.holder.pid().to_string(), "sh", "-c", script]);
         assert!(shell.arg(at).status().unwrap().success());
