@@ -11,7 +11,9 @@ A machine that loses power, and a launch that hangs, send nothing. The gate and 
 | `TCP_USER_TIMEOUT` | It also cuts off a live peer that has only stopped reading, as in a paused download. |
 | `TCP_RTO_MAX_MS` | It needs Linux 6.15, and by the kernel's code it makes a closed socket give up on a slow reader within seconds. |
 | Pings within the tunnel | The tunnel has no frames, so gates and proxies of 0.7 would pass them on as data. |
-| **A keepalive, and a look at `TCP_INFO`** | Chosen. A connection ends after a minute of silence with three packets unanswered. |
+| A minute since the last ack, with three packets unanswered | Tried. The retries grow rare, so an outage of 26 s was enough ([Z1050](bugs/Z1050-an-outage-of-half-a-minute-resets-a-well-client.md)). |
+| The same, with any packet as a sign of life | A peer of 0.7 sends no probes, and nor does one with bytes under way. |
+| **A keepalive, and a look at `TCP_INFO`** | Chosen. A connection ends once three packets are unanswered, the last was sent a minute or more after the first, and nothing has come in between. |
 
 Silence alone is not enough, since the kernel asks a peer with a full window only every two minutes. The minute is fixed, and does not follow the host's settings, whose default is over two hours.
 
