@@ -13,7 +13,7 @@ and each of those gives way after 2 s if another waits. A client beyond the boun
 The gate also notices when a reader of the output has left, which would else keep its place.
 
 **Fix for listings.** A `Listing` holds one page of 512 names, and the last name of each earlier page. An offset is a page's number and a name's hash, and each page is ordered by hash.
-The file server's peak in the tester's script fell from 846 to 85 MiB.
+The file server's peak in the tester's script fell from 846 to 85 MiB. Since [Z1051](Z1051-a-listing-never-ends.md), all pages are fixed when the listing begins.
 
 **Rejected.** An offset that counts names, since `seekdir` would then skip names after a removal. One copy for all handles, since a directory that changes needs one for each.
 

@@ -1,110 +1,179 @@
 //! An open directory, which is read a page of names at a time.
 //!
-//! A page is a fixed range of names. An offset says which page a name is in, and its hash, by which the page is
-//! ordered. So an offset keeps its meaning whatever is added or removed, and only one page need be in memory.
+//! A page is a range of names, and all pages are fixed when the listing begins. An offset says which page a name is
+//! in, and its hash, by which the page is ordered. So an offset keeps its meaning whatever is added or removed, no
+//! run of new names can stay ahead of the reader, and only one page need be in memory.
 
 use crate::calls::FileSystem;
 use crate::change::FileResult;
 use crate::format::{InodeKind, InodeNumber, ListedName};
+use crate::names::{EVERY_NAME, NameSpan};
 use fuser::Errno;
-use std::collections::HashSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 const NAMES_IN_A_PAGE: usize = 512;
+/// A page that has grown past this is held in parts.
+const MOST_HELD: usize = 4 * NAMES_IN_A_PAGE;
 /// An offset is positive, which leaves 23 bits for its page.
 const RANK_BITS: u32 = 40;
-/// The ranks up to this are for the start, `.` and `..`.
-const DOTS: u64 = 2;
+/// Names of one rank take the offsets that follow it. The first gap is for the start, `.` and `..`.
+const BETWEEN_RANKS: u64 = 8;
+const FILTER_BITS: usize = 1 << 20;
 
 pub(crate) struct Listing {
     directory: InodeNumber,
-    /// The last name of each page that has been read.
+    /// The last name of each page. It is empty until the listing begins.
     ends: Vec<Vec<u8>>,
-    has_more_pages: bool,
-    held: Option<(usize, Vec<PlacedName>)>,
+    first_names: NameFilter,
+    held: HeldNames,
 }
 
 /// With the offset at which the listing goes on after it.
 type PlacedName = (u64, ListedName);
 
+/// All the names between two offsets of one page.
+#[derive(Default)]
+struct HeldNames {
+    offsets: std::ops::Range<u64>,
+    names: Vec<PlacedName>,
+}
+
 impl Listing {
     pub fn of(directory: InodeNumber) -> Self {
-        Self { directory, ends: Vec::new(), has_more_pages: true, held: None }
+        let (ends, first_names, held) = Default::default();
+        Self { directory, ends, first_names, held }
     }
 
     /// Some of the names after `offset`, and none only at the end. The offset 0 begins afresh.
-    pub fn after(&mut self, files: &FileSystem, offset: u64) -> FileResult<&[PlacedName]> {
-        if offset == 0 {
-            *self = Self::of(self.directory);
+    pub fn after(&mut self, files: &FileSystem, mut offset: u64) -> FileResult<&[PlacedName]> {
+        if offset == 0 || self.ends.is_empty() {
+            *self = Self::begin(files, self.directory)?;
         }
-        let mut page = (offset >> RANK_BITS) as usize;
-        while self.hold(files, page)? && self.held_after(offset).is_empty() {
-            page += 1;
+        while page_of(offset) < self.ends.len() {
+            if !self.held.offsets.contains(&offset) {
+                self.held = self.read(files, offset)?;
+            }
+            let passed = self.held.names.partition_point(|it| it.0 <= offset);
+            if passed < self.held.names.len() {
+                return Ok(&self.held.names[passed..]);
+            }
+            offset = self.held.offsets.end;
         }
-        Ok(self.held_after(offset))
+        Ok(&[])
     }
 
-    fn held_after(&self, offset: u64) -> &[PlacedName] {
-        let names = self.held.as_ref().map_or(&[][..], |(_, names)| names);
-        &names[names.partition_point(|it| it.0 <= offset)..]
-    }
-
-    /// Returns whether there is such a page.
-    fn hold(&mut self, files: &FileSystem, page: usize) -> FileResult<bool> {
-        while self.ends.len() <= page && self.has_more_pages {
-            let names = self.begin_page(files)?;
-            self.place(files, self.ends.len() - 1, names)?;
+    /// The kernel lets nothing change a directory during one read of it, so this ends.
+    fn begin(files: &FileSystem, directory: InodeNumber) -> FileResult<Self> {
+        let (mut listing, mut first_page) = (Self::of(directory), Vec::new());
+        walk(files, directory, EVERY_NAME, |names| {
+            listing.ends.push(names.last().map_or(Vec::new(), |it| it.name.clone()));
+            if listing.ends.len() == 1 {
+                first_page = names;
+            } else {
+                names.iter().for_each(|it| listing.first_names.add(it));
+            }
+        })?;
+        // A lone page is held for good, and needs no filter.
+        if listing.ends.len() > 1 {
+            first_page.iter().for_each(|it| listing.first_names.add(it));
         }
-        let Some(last) = self.ends.get(page) else { return Ok(false) };
-        if self.held.as_ref().is_none_or(|(held, _)| *held != page) {
-            let span = (self.end_before(page), Some(&last[..]));
-            self.place(files, page, files.look().names(self.directory, span, usize::MAX)?)?;
-        }
-        Ok(true)
+        let names = first_page.into_iter().map(|it| (rank(&it), it)).collect();
+        listing.held = listing.place(files, HeldNames { offsets: 0..start_of(1), names })?;
+        Ok(listing)
     }
 
-    fn end_before(&self, page: usize) -> &[u8] {
-        self.ends[..page].last().map_or(&[], |it| it)
+    /// From the rank of `offset` to the end of its page, or as far as may be held.
+    fn read(&self, files: &FileSystem, offset: u64) -> FileResult<HeldNames> {
+        let (page, mut names) = (page_of(offset), Vec::new());
+        let mut offsets = offset - offset % BETWEEN_RANKS..start_of(page + 1);
+        let span = (self.ends[..page].last().map_or(&[][..], |it| it), Some(&self.ends[page][..]));
+        walk(files, self.directory, span, |found| {
+            let found = found.into_iter().filter(|it| self.first_names.may_have(it));
+            let placed = found.map(|it| (start_of(page) + rank(&it), it));
+            names.extend(placed.filter(|it| offsets.contains(&it.0)));
+            if names.len() > MOST_HELD {
+                let first_left_out = names.select_nth_unstable_by_key(MOST_HELD, |it| it.0).1.0;
+                offsets.end = first_left_out.max(offsets.start + BETWEEN_RANKS);
+                names.retain(|it| it.0 < offsets.end);
+            }
+        })?;
+        self.place(files, HeldNames { offsets, names })
     }
 
-    fn begin_page(&mut self, files: &FileSystem) -> FileResult<Vec<ListedName>> {
-        let span = (self.end_before(self.ends.len()), None);
-        let mut names = files.look().names(self.directory, span, NAMES_IN_A_PAGE + 1)?;
-        names.sort_unstable_by(|one, other| one.name.cmp(&other.name));
-        // It ends early if two names would share an offset.
-        let mut ranks = HashSet::new();
-        let length =
-            names.iter().take(NAMES_IN_A_PAGE).take_while(|it| ranks.insert(rank(it))).count();
-        let has_more_pages = names.len() > length;
-        names.truncate(length);
-        let last = names.last().map_or(span.0, |it| &it.name).to_vec();
-        self.ends.push(last);
-        self.has_more_pages = has_more_pages;
-        Ok(names)
-    }
-
-    fn place(&mut self, files: &FileSystem, page: usize, names: Vec<ListedName>) -> FileResult<()> {
-        let start = (page as u64) << RANK_BITS;
-        let mut placed = Vec::from_iter(names.into_iter().map(|it| (start + rank(&it), it)));
-        if page == 0 {
+    /// Adds the dots, and gives each name an offset of its own.
+    fn place(&self, files: &FileSystem, mut held: HeldNames) -> FileResult<HeldNames> {
+        if held.offsets.start == 0 {
             let kind = files.attributes(self.directory)?.kind;
             let InodeKind::Directory { parent } = kind else { return Err(Errno::ENOTDIR.into()) };
             let dots = [(".", self.directory), ("..", parent)];
-            placed.extend((1..).zip(dots.map(|(name, number)| ListedName {
-                name: name.into(),
-                number,
-                kind,
-            })));
+            let dots =
+                dots.map(|(name, number)| (0, ListedName { name: name.into(), number, kind }));
+            held.names.extend(dots);
         }
-        placed.sort_unstable_by_key(|it| it.0);
-        self.held = Some((page, placed));
-        Ok(())
+        held.names.sort_unstable_by(|a, b| (a.0, &a.1.name).cmp(&(b.0, &b.1.name)));
+        let mut last = 0;
+        for (offset, _) in &mut held.names {
+            last = last.max(*offset) + 1;
+            *offset = last;
+        }
+        Ok(held)
     }
 }
 
+/// Gives `visit` the names of `span` in order, a page's worth at a time, and at least once.
+fn walk(
+    files: &FileSystem,
+    directory: InodeNumber,
+    (after, last): NameSpan,
+    mut visit: impl FnMut(Vec<ListedName>),
+) -> FileResult<()> {
+    let mut next = Some(after.to_vec());
+    while let Some(after) = next {
+        let mut names = files.look().names(directory, (&after, last), NAMES_IN_A_PAGE + 1)?;
+        names.sort_unstable_by(|one, other| one.name.cmp(&other.name));
+        next = (names.len() > NAMES_IN_A_PAGE).then(|| names[NAMES_IN_A_PAGE - 1].name.clone());
+        names.truncate(NAMES_IN_A_PAGE);
+        visit(names);
+    }
+    Ok(())
+}
+
+/// A Bloom filter. It keeps most new names out of a listing, so that a fast writer does not draw it out.
+#[derive(Default)]
+struct NameFilter(Vec<u8>);
+
+impl NameFilter {
+    fn add(&mut self, name: &ListedName) {
+        self.0.resize(FILTER_BITS / 8, 0);
+        Self::bits(name).into_iter().for_each(|(byte, bit)| self.0[byte] |= bit);
+    }
+
+    fn may_have(&self, name: &ListedName) -> bool {
+        Self::bits(name).iter().all(|&(byte, bit)| self.0.get(byte).is_some_and(|it| it & bit != 0))
+    }
+
+    fn bits(name: &ListedName) -> [(usize, u8); 2] {
+        let hash = hash(name);
+        let places = [hash, hash >> FILTER_BITS.ilog2()].map(|it| it as usize % FILTER_BITS);
+        places.map(|it| (it / 8, 1 << (it % 8)))
+    }
+}
+
+fn page_of(offset: u64) -> usize {
+    (offset >> RANK_BITS) as usize
+}
+
+fn start_of(page: usize) -> u64 {
+    (page as u64) << RANK_BITS
+}
+
+fn hash(listed: &ListedName) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(&listed.name)
+}
+
 fn rank(listed: &ListedName) -> u64 {
-    let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(&listed.name);
-    (hash >> (u64::BITS - RANK_BITS)).max(DOTS + 1)
+    let rank = hash(listed) >> (u64::BITS - RANK_BITS);
+    (rank - rank % BETWEEN_RANKS).max(BETWEEN_RANKS)
 }
 
 #[cfg(test)]

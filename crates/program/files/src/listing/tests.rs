@@ -1,9 +1,9 @@
 //! Listings of many pages.
 
-use super::{Listing, NAMES_IN_A_PAGE};
+use super::{Listing, MOST_HELD, NAMES_IN_A_PAGE, rank};
 use crate::test_mount::with_a_mount;
-use crate::{CommitPace, FileOwner, FileSystem, InodeKind, NewFile, ROOT};
-use std::collections::BTreeSet;
+use crate::{CommitPace, FileOwner, FileSystem, InodeKind, ListedName, NewFile, ROOT};
+use std::collections::{BTreeSet, HashMap};
 use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
 
 const NAMES: usize = 4 * NAMES_IN_A_PAGE + 7;
@@ -70,4 +70,60 @@ fn a_program_that_removes_each_name_as_it_reads_it_misses_none() {
         let removed = listing.map(|it| std::fs::remove_file(it.unwrap().path()).unwrap()).count();
         assert_eq!((removed, files.list(ROOT).unwrap().len()), (NAMES + 1, 0));
     });
+}
+
+fn make(files: &FileSystem, name: &[u8]) {
+    let (kind, owner) = (InodeKind::File, FileOwner::default());
+    files.make((ROOT, name), NewFile { kind, permissions: 0o600, owner, contents: &[] }).unwrap();
+}
+
+/// Lists a directory while it makes `for_each` ascending names for each that it reads, all before the old name `lock`.
+fn list_a_growing_spool(for_each: usize, once_begun: fn(&mut Listing)) {
+    let ((files, mut unread), mut listing) = (large_directory(), Listing::of(ROOT));
+    make(&files, b"lock");
+    unread.insert(b"lock".into());
+    let (mut offset, mut read, mut serials) = (0, BTreeSet::new(), 0..);
+    while let names @ [_, ..] = listing.after(&files, offset).unwrap() {
+        assert!(names.len() <= MOST_HELD, "it holds too many names");
+        for (next, it) in names.iter().take(100) {
+            assert!(read.insert(it.name.clone()), "a name came twice");
+            unread.remove(&it.name);
+            offset = *next;
+            for serial in serials.by_ref().take(for_each) {
+                make(&files, format!("job-{serial:09}").as_bytes());
+            }
+        }
+        assert!(read.len() < 5 * NAMES, "it does not end");
+        once_begun(&mut listing);
+    }
+    assert_eq!(unread, BTreeSet::new());
+}
+
+#[test]
+fn a_listing_ends_though_its_reader_makes_later_names() {
+    list_a_growing_spool(4, |_| {});
+}
+
+/// As in a directory of millions of names.
+#[test]
+fn a_listing_ends_though_its_filter_lets_every_name_through() {
+    list_a_growing_spool(1, |listing| listing.first_names.0.fill(u8::MAX));
+}
+
+#[test]
+fn two_names_of_one_rank_have_an_offset_each() {
+    let (files, mut ranks) = (large_directory().0, HashMap::new());
+    let listed = |name: u32| ListedName {
+        name: format!("twin-{name}").into(),
+        number: ROOT,
+        kind: InodeKind::File,
+    };
+    let twins = (0..).find_map(|it| Some([ranks.insert(rank(&listed(it)), it)?, it])).unwrap();
+    let twins = twins.map(|it| listed(it).name);
+    twins.iter().for_each(|it| make(&files, it));
+    let mut listing = Listing::of(ROOT);
+    let read = read_from(&mut listing, &files, 0);
+    let first = read.iter().position(|it| twins.contains(&it.1)).unwrap();
+    assert!(twins.contains(&read[first + 1].1));
+    assert_eq!(read_from(&mut listing, &files, read[first].0), read[first + 1..]);
 }
