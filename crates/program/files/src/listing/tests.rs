@@ -127,3 +127,22 @@ fn two_names_of_one_rank_have_an_offset_each() {
     assert!(twins.contains(&read[first + 1].1));
     assert_eq!(read_from(&mut listing, &files, read[first].0), read[first + 1..]);
 }
+
+/// A listing that took the staged changes' lock twice would wait for ever behind the writer.
+#[test]
+fn a_listing_goes_back_to_its_first_page_beside_a_writer() {
+    let files = std::sync::Arc::new(large_directory().0);
+    let reader = std::thread::spawn({
+        let (files, mut listing) = (files.clone(), Listing::of(ROOT));
+        move || {
+            let read = read_from(&mut listing, &files, 0);
+            for _ in 0..50 {
+                assert_eq!(read_from(&mut listing, &files, read[9].0), read[10..]);
+            }
+        }
+    });
+    while !reader.is_finished() {
+        files.set_record("busy", Vec::new()).unwrap();
+    }
+    reader.join().unwrap();
+}
