@@ -40,6 +40,8 @@ pub const SMALL_PIECE: Size = Size { usual: 16 << 10, shrunk: 400 };
 pub const MAX_MESSAGE: usize = MAX_PIECE + 1024;
 /// The most bytes of appends on one link that may await [`FromStore::Taken`]. A store closes a link that has more.
 pub const MAX_UNTAKEN: usize = 8 << 20;
+/// An owner lets a log grow this long before lack of room starts a checkpoint, however little data it has.
+pub const LEAST_LOG: usize = 8 << 20;
 /// The most reads on one link that may await their answers. A store closes a link that has more.
 pub const MAX_READS: usize = 256;
 /// The most bytes that those reads may ask for.

@@ -13,7 +13,10 @@ const BYTES: u64 = 32 << 10;
 
 /// A file system may refuse, or do nothing.
 pub(crate) fn add_overhang(file: &File) -> io::Result<()> {
-    Ok(rustix::fs::fallocate(file, FallocateFlags::KEEP_SIZE, file.metadata()?.len(), BYTES)?)
+    let length = file.metadata()?.len();
+    // XFS sets room aside past a growing file, and would never take that back from one with an overhang.
+    file.set_len(length)?;
+    Ok(rustix::fs::fallocate(file, FallocateFlags::KEEP_SIZE, length, BYTES)?)
 }
 
 pub(crate) fn has_overhang(found: &Metadata) -> bool {

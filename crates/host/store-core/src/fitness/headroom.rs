@@ -3,7 +3,7 @@
 //! A log grows until a *rewrite* replaces it, which is a checkpoint, a spill or a merge. Only then do the old files go.
 
 use std::collections::BTreeMap;
-use tallyguard_copies::MAX_UNTAKEN;
+use tallyguard_copies::{LEAST_LOG, MAX_UNTAKEN};
 use tallyguard_protocol::ids::VolumeId;
 
 /// What one owner may have on its way. A disk of under eight times this needs an eighth of its size.
@@ -14,7 +14,10 @@ const MERGED_SHARE: u64 = 4;
 
 /// For a volume whose files take `bytes`. Its owner keeps within its `space`.
 pub(crate) fn room_for_a_rewrite(bytes: u64, space: u64) -> u64 {
-    (2 * bytes).min(TABLES + bytes / MERGED_SHARE).min(space.saturating_sub(bytes))
+    (2 * bytes)
+        .max(LEAST_LOG as u64)
+        .min(TABLES + bytes / MERGED_SHARE)
+        .min(space.saturating_sub(bytes))
 }
 
 /// What a disk has beyond the least, or None if it is full.
@@ -71,6 +74,12 @@ mod tests {
 
     #[test]
     fn no_volume_needs_more_than_its_space() {
-        assert_eq!([30, 90, 110].map(|bytes| room_for_a_rewrite(bytes, 100)), [60, 10, 0]);
+        let need = |mebibytes: u64| room_for_a_rewrite(mebibytes << 20, 100 << 20) >> 20;
+        assert_eq!([30, 90, 110].map(need), [60, 10, 0]);
+    }
+
+    #[test]
+    fn a_tiny_volume_needs_room_for_a_whole_log() {
+        assert_eq!(room_for_a_rewrite(100_000, 100 << 20), LEAST_LOG as u64);
     }
 }

@@ -244,7 +244,7 @@ fn a_store_with_no_room_for_the_next_checkpoint_is_not_counted() {
         if !has_owner {
             world.end(owner);
         }
-        for (free, lacks) in [(12 * MIB, Some(Shortfall::Unusable)), (15 * MIB, None)] {
+        for (free, lacks) in [(15 * MIB, Some(Shortfall::Unusable)), (17 * MIB, None)] {
             world.fleet.shelf(0).set_free(free);
             world.wait(SECOND);
             assert_eq!(world.count(0), lacks, "{has_owner}");

@@ -5,6 +5,7 @@
 
 use crate::disk::KEPT_FOR_DELETIONS;
 use crate::store::Store;
+use tallyguard_copies::LEAST_LOG;
 
 /// A checkpoint costs a few syncs, so a busy volume waits for one record for each this many
 /// bytes of [`crate::Options::checkpoint_after`], unless its log is already far past that.
@@ -16,8 +17,6 @@ const LOOSE_FILES: usize = 8;
 const MAX_FILES: usize = 2 * LOOSE_FILES;
 /// What a small volume may take beside two copies of its data.
 const SMALL_ALLOWANCE: usize = 20 << 20;
-/// A shorter log starts no checkpoint for lack of room.
-const LEAST_LOG: usize = 8 << 20;
 /// The least that can be written during a checkpoint before writes wait for it.
 const HEADROOM: usize = SMALL_ALLOWANCE - LEAST_LOG - MARGIN;
 const PACED_SHARE: f64 = 0.875;
