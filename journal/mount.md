@@ -11,7 +11,7 @@ PostgreSQL did not start. [The manual](../docs/write/unmodified.md) has the resu
 | Calls are staged, and one thread commits them all | One transaction a call | An inode and a log's last block are sealed once between two syncs. And one place meets the volume's refusals, where it can wait or end, so none reaches the program. |
 | The kernel keeps no writes | Its writeback cache | That was about as quick on transactions in the prototype, and loses the order of calls. |
 | A truncation marks the inode, and later steps delete blocks | One transaction, or shrinking in steps | The first passes the limit of a transaction at about 10 GB. The second lets a crash show a size that nobody asked for. |
-| A listing is a copy, kept for each open directory | A hash of the name as its offset | Two names cannot collide. |
+| A listing has pages that are fixed when it begins, each ordered by hash | A copy for each open directory, or pages that are made as it goes | Copies [took too much memory](bugs/Z468-a-mount-has-no-bound-on-connections-or-listings.md), and such pages [might never end](bugs/Z1051-a-listing-never-ends.md). |
 
 A commit must know at once whether the volume took it. Otherwise a later one could land after a refused one, and no prefix of the calls would be left.
 So the library uses two calls that the SDK hides from its documentation, `unless_refused` and `read_unconfirmed`. The gate supplies the confirmation.
