@@ -25,7 +25,7 @@ pub(crate) struct Listing {
     /// The last name of each page. It is empty until the listing begins.
     ends: Vec<Vec<u8>>,
     first_names: NameFilter,
-    held: HeldNames,
+    held: PagePart,
 }
 
 /// With the offset at which the listing goes on after it.
@@ -33,7 +33,7 @@ type PlacedName = (u64, ListedName);
 
 /// All the names between two offsets of one page.
 #[derive(Default)]
-struct HeldNames {
+struct PagePart {
     offsets: std::ops::Range<u64>,
     names: Vec<PlacedName>,
 }
@@ -78,12 +78,12 @@ impl Listing {
             first_page.iter().for_each(|it| listing.first_names.add(it));
         }
         let names = first_page.into_iter().map(|it| (rank(&it), it)).collect();
-        listing.held = listing.place(files, HeldNames { offsets: 0..start_of(1), names })?;
+        listing.held = listing.place(files, PagePart { offsets: 0..start_of(1), names })?;
         Ok(listing)
     }
 
     /// From the rank of `offset` to the end of its page, or as far as may be held.
-    fn read(&self, files: &FileSystem, offset: u64) -> FileResult<HeldNames> {
+    fn read(&self, files: &FileSystem, offset: u64) -> FileResult<PagePart> {
         let (page, mut names) = (page_of(offset), Vec::new());
         let mut offsets = offset - offset % BETWEEN_RANKS..start_of(page + 1);
         let span = (self.ends[..page].last().map_or(&[][..], |it| it), Some(&self.ends[page][..]));
@@ -97,11 +97,11 @@ impl Listing {
                 names.retain(|it| it.0 < offsets.end);
             }
         })?;
-        self.place(files, HeldNames { offsets, names })
+        self.place(files, PagePart { offsets, names })
     }
 
     /// Adds the dots, and gives each name an offset of its own.
-    fn place(&self, files: &FileSystem, mut held: HeldNames) -> FileResult<HeldNames> {
+    fn place(&self, files: &FileSystem, mut held: PagePart) -> FileResult<PagePart> {
         if held.offsets.start == 0 {
             let kind = files.attributes(self.directory)?.kind;
             let InodeKind::Directory { parent } = kind else { return Err(Errno::ENOTDIR.into()) };
