@@ -108,22 +108,20 @@ pub struct GroupNews {
     pub changed_zones: [bool; COPIES],
     /// The store has read the head since the boot asked, from a cell that its host's export lists. So it has missed no drain.
     pub has_new_export: bool,
-    /// One bit for each revoked member, in the group's order.
-    pub revoked: u8,
 }
 
 impl GroupNews {
-    /// One byte for each zone, one for the export, and one for the revocations.
+    /// One byte for each zone, and one for the export.
     pub fn encode(self) -> Bytes {
         let flags = self.changed_zones.into_iter().chain([self.has_new_export]);
-        Bytes::from_iter(flags.map(u8::from).chain([self.revoked]))
+        Bytes::from_iter(flags.map(u8::from))
     }
 
     /// None if the length is wrong.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let [flags @ .., revoked] = <[u8; COPIES + 2]>::try_from(bytes).ok()?;
+        let flags = <[u8; COPIES + 1]>::try_from(bytes).ok()?;
         let [changed_zones @ .., has_new_export] = flags.map(|it| it != 0);
-        Some(Self { changed_zones, has_new_export, revoked })
+        Some(Self { changed_zones, has_new_export })
     }
 }
 

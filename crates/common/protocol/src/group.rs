@@ -100,19 +100,6 @@ pub fn vouching_pairs(words: &[RecoveredHeadWord]) -> impl Iterator<Item = [Zone
     })
 }
 
-/// Takes revoked members for content, as their empty replacements would be, once every other member is.
-///
-/// `accused` has a bit for each member that a member calls revoked, both in the order of `words`. It takes the word of two zones.
-pub fn excuse_the_revoked(words: &mut [RecoveredHeadWord], accused: &[u8]) {
-    let is_revoked = |member: usize| {
-        let accusers = words.iter().zip(accused).filter(|it| it.1 >> member & 1 == 1);
-        BTreeSet::from_iter(accusers.map(|it| it.0.zone)).len() >= 2
-    };
-    if words.iter().enumerate().all(|(member, word)| word.is_content || is_revoked(member)) {
-        words.iter_mut().for_each(|word| word.is_content = true);
-    }
-}
-
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum BadGroup {
     #[error("its zones need different names of 1 to {MAX_ZONE_NAME} bytes")]

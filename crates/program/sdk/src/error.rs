@@ -132,7 +132,7 @@ pub enum Stall {
     #[error(
         "stores in two zones did not give receipts for the volume in time, or after a recovery not \
          every store of two zones answered; see `tallyguard volume copies`. After a recovery, give the \
-         hosts the new export, and name any that are gone for good to `tallyguard order revoke-machine`"
+         hosts the new export"
     )]
     TooFewStores,
     /// Too many earlier writes still wait for the disk or the mesh.

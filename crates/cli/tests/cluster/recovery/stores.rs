@@ -188,8 +188,10 @@ fn a_manifest_with_one_copy_stays_refused_if_a_recovery_loses_the_first_launch_w
     assert_eq!(waiting().booted().get("key").unwrap(), "live");
 }
 
+/// The remedy needs a word of the operator's that those disks are gone, which a revocation is not.
 #[test]
-fn a_volume_with_a_host_gone_in_each_zone_boots_after_a_recovery_once_those_are_revoked() {
+#[should_panic = "three whole copies do not boot"]
+fn known_issue_a_volume_with_a_host_gone_in_each_zone_boots_after_a_recovery() {
     let mesh = with_hosts(6);
     write(&mesh, 0);
     await_copies(&mesh, "ledger", 3);
@@ -199,9 +201,30 @@ fn a_volume_with_a_host_gone_in_each_zone_boots_after_a_recovery_once_those_are_
     spares.iter().for_each(|&spare| mesh.local.hosts()[spare].kill());
     mesh.recover_from_old_logs(|| ());
     let mut boot = on_host(&mesh, "kv", "ledger", homes[0]);
-    Program::start(boot.args(["--timeout", "2"])).refused("unavailable", 3);
-    for spare in spares {
-        json_of(&mesh, &format!("order revoke-machine host-{spare} --yes"));
+    let outcome = run(boot.args(["--timeout", "2"]));
+    assert!(outcome.code == Some(0), "three whole copies do not boot");
+}
+
+/// A host is also revoked when its secrets leak, and its disk may then have the only proof.
+#[test]
+fn revoked_homes_are_not_excused_from_vouching_for_a_recovered_head() {
+    let mesh = with_hosts(6);
+    write(&mesh, 0);
+    await_copies(&mesh, "ledger", 3);
+    let names = json_of(&mesh, "volume homes ledger")["homes"].take();
+    let is_home = |host: &usize| names.as_array().unwrap().contains(&format!("host-{host}").into());
+    let homes = Vec::from_iter((0..6).filter(is_home));
+    let hosts = mesh.local.hosts();
+    let away = [homes[2], (homes[2] + 3) % 6];
+    away.iter().for_each(|&host| hosts[host].kill());
+    mesh.recover_from_old_logs(|| {
+        kv_on(&mesh, "ledger", homes[0]).put("0", "lost");
+        homes[..2].iter().for_each(|&host| hosts[host].kill());
+    });
+    for host in &homes[..2] {
+        json_of(&mesh, &format!("order revoke-machine host-{host} --yes"));
     }
-    assert_eq!(kv_on(&mesh, "ledger", homes[0]).get("0").unwrap(), "0".repeat(200));
+    away.iter().for_each(|&host| hosts[host].start().unwrap());
+    let mut boot = on_host(&mesh, "kv", "ledger", homes[2]);
+    Program::start(boot.args(["--timeout", "8"])).refused("unavailable", 3);
 }

@@ -4,7 +4,7 @@ use proptest::prelude::*;
 use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::group::{
     BadGroup, GroupId, RecoveredHeadWord, SignedGroup, StoreFloors, StoreGroup, ZoneIndex,
-    excuse_the_revoked, vouching_pairs,
+    vouching_pairs,
 };
 use tallyguard_protocol::ids::{PublicKey, VolumeId};
 use tallyguard_protocol::limits::Limits;
@@ -297,24 +297,6 @@ fn old_exports_hide_no_later_groups_loss_and_stop_no_boot_that_hears_every_store
             let boots = vouching_pairs(&Vec::from_iter((0..6).map(word))).next().is_some();
             assert!(!(boots && (0..3).filter(|it| may_have_proof(*it)).count() >= 2));
             assert!(boots || !(0..6).all(is_content));
-        }
-    }
-}
-
-/// Any members answer, any are revoked, and one zone calls everyone revoked.
-#[test]
-fn only_revoked_members_are_excused_and_only_once_all_others_are_content() {
-    let has = |set: u8, store: usize| set >> store & 1 == 1;
-    for (content, revoked) in (0..64).flat_map(|content| (0..64).map(move |it| (content, it))) {
-        let mut words: [_; 6] = std::array::from_fn(|store| RecoveredHeadWord {
-            zone: ZoneIndex::ALL[store / 2],
-            is_content: has(content, store),
-            changed_zones: [false; 3],
-            is_export_old: false,
-        });
-        excuse_the_revoked(&mut words, &[63, 63, revoked, revoked, revoked, revoked]);
-        for (store, word) in words.iter().enumerate() {
-            assert_eq!(word.is_content, has(content, store) || content | revoked == 63);
         }
     }
 }

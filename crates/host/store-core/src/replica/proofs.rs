@@ -106,7 +106,7 @@ impl Replica {
     }
 
     /// A recovery may have lost writes that a later group took, so each boot must know where that one differs. It may
-    /// also be waiting for the host's new export, or for a revocation. Call it before any answer to a boot.
+    /// also be waiting for the host's new export. Call it before any answer to a boot.
     pub fn tell_group_news(&mut self, around: &mut Surroundings) {
         for (&link, launch) in &mut self.launches {
             let Some((reading, told)) = &mut launch.news else { continue };
@@ -115,9 +115,6 @@ impl Replica {
             let news = GroupNews {
                 changed_zones: changed_zones(&launch.manifest, self.manifests.latest(), around),
                 has_new_export: has_read && !around.is_export_old,
-                revoked: (launch.manifest.group().machines().enumerate())
-                    .map(|(at, (_, machine))| u8::from(around.is_revoked(machine)) << at)
-                    .sum(),
             };
             if told.replace(news) != Some(news) {
                 around.send(link, FromStore::Superseded(news.encode()));

@@ -109,9 +109,7 @@ fn revise(
             Some(0) => None,
             Some(count) => Some(format!(
                 "{count} of its volumes have yet to leave the group that it replaced; sign and launch \
-                 those that `tallyguard stores outdated` lists, or retire those that are not wanted. If a \
-                 recovery keeps them from booting, name each host that is gone for good to `tallyguard \
-                 order revoke-machine`"
+                 those that `tallyguard stores outdated` lists, or retire them"
             )),
             None => Some("another command has just planned it; plan again".into()),
         };

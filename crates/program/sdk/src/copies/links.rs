@@ -109,8 +109,6 @@ impl FromIterator<u8> for StoreSet {
 pub(super) struct GroupMember {
     pub machine: PublicKey,
     pub zone: u8,
-    /// In the group's own order.
-    pub place: u8,
     pub is_home: bool,
     /// It is on this launch's machine.
     pub is_local: bool,
@@ -160,9 +158,8 @@ pub(super) struct GroupLinks {
 impl GroupLinks {
     pub fn new(volume: &CopiedVolume, own_machine: PublicKey) -> Self {
         let homes = volume.homes();
-        let member = |((zone, machine), place): ((ZoneIndex, _), _)| GroupMember {
+        let member = |(zone, machine): (ZoneIndex, _)| GroupMember {
             machine,
-            place,
             zone: zone.get() as u8,
             is_home: homes.contains(&machine),
             is_local: machine == own_machine,
@@ -171,7 +168,7 @@ impl GroupLinks {
             main: LinkSlot::default(),
             bulk: None,
         };
-        let mut members = Vec::from_iter(volume.group().machines().zip(0..).map(member));
+        let mut members = Vec::from_iter(volume.group().machines().map(member));
         // The farther stores are sent each record first, since a write waits for one of them.
         members.sort_by_key(|member| member.is_local);
         members.shrink_to_fit();

@@ -19,9 +19,7 @@ use bytes::Bytes;
 use std::collections::BTreeMap;
 use tallyguard_copies::{FromStore, GroupNews, LargerSpace, LinkRefusal, Shortfall, ToStore};
 use tallyguard_layout::{Listed, Needs, counter_of};
-use tallyguard_protocol::group::{
-    RecoveredHeadWord, ZoneIndex, excuse_the_revoked, vouching_pairs,
-};
+use tallyguard_protocol::group::{RecoveredHeadWord, ZoneIndex, vouching_pairs};
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::planted::Bug;
 
@@ -204,16 +202,13 @@ impl HeadSearch {
             StoreStanding::Lacks(why) => matches!(why, Nothing | Behind | Damaged | Spare),
             StoreStanding::Holds(_) | StoreStanding::Spoiled => true,
         });
-        let mut stores = Vec::from_iter(links.all().iter());
-        stores.sort_by_key(|&store| links.member(store).place);
         let news = |store| self.news.get(&store).copied().unwrap_or_default();
-        let mut words = Vec::from_iter(stores.iter().map(|&store| RecoveredHeadWord {
+        let words = Vec::from_iter(links.all().iter().map(|store| RecoveredHeadWord {
             zone: ZoneIndex::ALL[usize::from(links.member(store).zone)],
             is_content: content.contains(store),
             changed_zones: news(store).changed_zones,
             is_export_old: !news(store).has_new_export,
         }));
-        excuse_the_revoked(&mut words, &Vec::from_iter(stores.iter().map(|&it| news(it).revoked)));
         vouching_pairs(&words).next().is_some()
     }
 

@@ -4,7 +4,7 @@ use super::groups::holds_on_six;
 use super::*;
 use crate::copies::world::signed_for;
 use tallyguard_layout::block::HEADER_LEN;
-use tallyguard_protocol::ids::{MachineTag, VolumeId};
+use tallyguard_protocol::ids::VolumeId;
 use tallyguard_protocol::record::Record;
 use tallyguard_protocol::store_settings::HostBriefing;
 use tallyguard_store_core::MemoryShelf;
@@ -333,28 +333,5 @@ fn a_spare_that_has_not_read_the_head_does_not_pass_for_a_host_with_the_new_expo
         world.recover(world.mesh.record);
         (world.expects_an_alarm, world.plan.options.timeout) = (true, ms(4000));
         world.expect_refusal(home, Code::Unavailable)
-    });
-}
-
-#[test]
-fn with_a_host_gone_in_each_zone_an_owner_carries_on_once_all_three_are_revoked() {
-    holds_on_six(&[], "", |world| {
-        world.volume = signed_for(1, &[0, 1, 2, 3, 4, 5]);
-        let homes = world.homes();
-        let owner = world.write_alone(homes[0])?;
-        let spares = world.volume.spares().map(|it| MachineTag::new(it.expect("it has six hosts")));
-        (0..6).filter(|it| !homes.contains(it)).for_each(|it| world.stop_store(it, FOR_GOOD));
-        let revoke = |world: &mut CopiesWorld, machines: &[MachineTag]| {
-            for host in homes {
-                world.stores.set_revoked(world.now, host, machines.iter().copied().collect());
-            }
-            world.run_for(ms(3500))
-        };
-        world.expects_an_alarm = true;
-        world.recover(world.mesh.record);
-        revoke(world, &spares[..2])?;
-        world.owner().map_or(Ok(()), |_| Err("it has claimed again".to_string()))?;
-        revoke(world, &spares)?;
-        world.write(owner)
     });
 }
