@@ -19,6 +19,8 @@ pub struct RevokedPage {
     pub machines: [Option<MachineTag>; PAGE],
     /// Of the cell's whole list, so that a store reads a long one only when it has changed.
     pub checksum: u64,
+    /// The highest of this cell and of all that its volumes have come from. None below level 8, which loses track.
+    pub highest_generation: Option<u16>,
 }
 
 impl RevocationsFrom {
@@ -42,7 +44,7 @@ impl RevocationsFrom {
                 machines.sort_by_key(|it| (it.is_none(), *it));
             }
         }
-        RevokedPage { machines, checksum }
+        RevokedPage { machines, checksum, highest_generation: None }
     }
 }
 

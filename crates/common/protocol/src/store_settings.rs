@@ -34,6 +34,9 @@ pub struct HostBriefing {
     pub stores: StoreAddresses,
     /// The present identity of each cell. A volume's manifest may be older than these, or forged.
     pub cells: Vec<CellRef>,
+    /// Of those cells. It dates the export, since each recovery takes a higher one than any cell has.
+    #[serde(default)]
+    pub highest_generation: u16,
     /// The hashes of the groups that this store's volumes can have.
     pub groups: Vec<Hash>,
     /// For each replaced group of this store, by its hash, the zones in which a later one has another machine.

@@ -38,6 +38,8 @@ pub(crate) struct Surroundings {
     pub changed_zones: BTreeMap<Hash, [bool; COPIES]>,
     /// Those are from before a recovery.
     pub is_export_old: bool,
+    /// The volumes that may have come from a later recovery in another cell.
+    pub suspect_arrivals: BTreeSet<VolumeId>,
     /// The last write of each volume that the store saw acked before it started.
     pub earlier_acks: BTreeMap<VolumeId, u64>,
     pub revoked: BTreeSet<MachineTag>,
@@ -80,6 +82,7 @@ impl Surroundings {
             planned_groups: Vec::new(),
             changed_zones: BTreeMap::new(),
             is_export_old: false,
+            suspect_arrivals: BTreeSet::new(),
             earlier_acks: BTreeMap::new(),
             revoked: BTreeSet::new(),
             links: BTreeMap::new(),

@@ -271,8 +271,8 @@ impl StoreShell {
         if let Some(revoked) = self.agent.reader.next_revocations() {
             self.give(StoreInput::Revoked(revoked));
         }
+        self.judge_the_export();
         while let Some(reading) = self.agent.reader.next_reading() {
-            self.judge_the_export();
             self.history.note_reading(&reading, self.core.lost_write(reading.volume));
             self.give(StoreInput::Head(reading));
         }
@@ -280,6 +280,9 @@ impl StoreShell {
 
     fn judge_the_export(&mut self) {
         self.core.set_export_is_old(self.agent.reader.is_export_old());
+        while let Some((volume, is_suspect)) = self.agent.reader.next_arrival() {
+            self.core.set_arrival_is_suspect(volume, is_suspect);
+        }
         self.carry_out_all();
     }
 

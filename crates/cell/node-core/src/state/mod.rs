@@ -249,7 +249,9 @@ impl StateMachine {
     pub fn answer(&self, request @ Request { caller, command, .. }: &Request) -> Answer {
         // The list is no secret, and a store that is shut out must still keep a thief out.
         if let Some(question) = request.asks_for_revocations() {
-            return Answer::Revocations(question.answer(self.state.floors.revoked.iter().copied()));
+            let mut page = question.answer(self.state.floors.revoked.iter().copied());
+            page.highest_generation = (self.state.level >= 8).then_some(self.state.generation);
+            return Answer::Revocations(page);
         }
         let row = self.row(caller.volume);
         // Any program may read the head, which is how a disk is verified without a claim.

@@ -30,7 +30,9 @@ fn any_store_is_told_of_it_even_the_machines_own() {
     let mut cell = Cell::found(3, 0);
     let store = Caller { volume: RevocationsFrom::FIRST.to_volume(), ..cell.caller("a") };
     cell.order(Action::RevokeMachine(store.machine)).unwrap();
-    let (leader, page) = (cell.leader().unwrap(), RevocationsFrom::FIRST.answer([store.machine]));
+    let (leader, mut page) =
+        (cell.leader().unwrap(), RevocationsFrom::FIRST.answer([store.machine]));
+    page.highest_generation = Some(0);
     for store in [store, elsewhere(store)] {
         assert_eq!(cell.ask(leader, store, Command::HeadForStore), Some(Answer::Revocations(page)));
     }

@@ -10,6 +10,7 @@
 //! A read has one request with a cell at a time. While that is unanswered, the store repeats the same envelope,
 //! which its agent passes on only if the first is lost. So a slow cell is sent no more work for being slow.
 
+mod arrivals;
 mod cell_session;
 mod read_window;
 mod revocations;
@@ -25,6 +26,7 @@ use crate::record::{Record, VolumeState};
 use crate::store_settings::HostBriefing;
 use crate::token::Credentials;
 use crate::wire;
+use arrivals::Arrivals;
 use cell_session::{BelievedCell, CellSession, RetryPace};
 use read_window::ReadWindow;
 use revocations::{OpenQuestion, RevocationWatch};
@@ -111,6 +113,7 @@ pub struct HeadReader {
     output: Vec<u8>,
     readings: VecDeque<HeadReading>,
     revocations: RevocationWatch,
+    arrivals: Arrivals,
 }
 
 impl HeadReader {
@@ -130,6 +133,7 @@ impl HeadReader {
             output: Vec::new(),
             readings: VecDeque::new(),
             revocations: RevocationWatch::default(),
+            arrivals: Arrivals::default(),
         }
     }
 
@@ -143,12 +147,19 @@ impl HeadReader {
             briefing.cells.iter().map(|&it| BelievedCell::new(it, briefing.signer_floor)).collect();
         self.tombstones.clone_from(&briefing.tombstones);
         self.revocations.take_briefing(&briefing.revoked);
+        self.arrivals.take_briefing(briefing.highest_generation);
     }
 
     /// Whether it has met a recovered cell that its host does not list, so that the host's export is from before that
     /// recovery. This is known before any reading of that cell.
     pub fn is_export_old(&self) -> bool {
         self.successors.values().any(|(_, id)| self.listed.iter().all(|it| it.id != *id))
+    }
+
+    /// A volume, and whether it may now have come from another cell's recovery that the export is too old for. A
+    /// change is known before the reading that brings it.
+    pub fn next_arrival(&mut self) -> Option<(VolumeId, bool)> {
+        self.arrivals.next_change()
     }
 
     /// Asks one of the listed cells which machines are revoked, if that is due. Call it at least once a second.
@@ -193,6 +204,7 @@ impl HeadReader {
     pub fn forget(&mut self, volume: VolumeId) {
         self.trails.remove(&volume);
         self.open.remove(&volume);
+        self.arrivals.forget(volume);
     }
 
     /// Whether it needs ticks.
@@ -313,6 +325,11 @@ impl HeadReader {
 
         if let Some(open) = self.revocations.open.filter(|it| it.from.to_volume() == volume) {
             if open.cell.route == cell.route {
+                if let Answer::Revocations(page) = reply.answer
+                    && let Some(generation) = page.highest_generation
+                {
+                    self.arrivals.take_generation(cell.route, serial, generation);
+                }
                 let next = self.revocations.take_answer(reply.answer, now);
                 self.ask_for_revocations(next, now);
             }
@@ -334,6 +351,17 @@ impl HeadReader {
         }
         match trail.take_answer(cell, lineage, answer) {
             TrailNews::Found(head) => {
+                if let ReadHead::Live(head) = &head {
+                    let stay = Some((cell.route, head.moves));
+                    if head.owner.is_some() {
+                        self.arrivals.forget(volume);
+                    } else if trail.stay != stay
+                        && self.arrivals.begin_stay(volume, head, cell.route, self.last_serial)
+                    {
+                        self.revocations.ask_next(cell.route);
+                    }
+                    trail.stay = stay;
+                }
                 if read.ticket == ticket {
                     self.open.remove(&volume);
                 }

@@ -51,6 +51,10 @@ impl RevocationWatch {
         std::mem::take(&mut self.has_news).then(|| &self.briefed | &self.learned)
     }
 
+    pub fn ask_next(&mut self, cell: Route) {
+        self.cells.entry(cell).or_default().due_at = Duration::ZERO;
+    }
+
     /// The question that is to replace the open one, if it is time for that.
     pub fn next_question(
         &mut self,

@@ -19,6 +19,8 @@ pub(super) struct VolumeTrail {
     former: Option<BelievedCell>,
     /// The most moves that any cell has told of. An answer with fewer is out of date.
     moves: u32,
+    /// The cell and the moves of the last record that was read.
+    pub stay: Option<(Route, u32)>,
 }
 
 pub(super) enum TrailNews {
@@ -32,13 +34,13 @@ pub(super) enum TrailNews {
 impl VolumeTrail {
     pub fn new(volume: &CopiedVolume) -> Self {
         let (born_in, route) = (Some(volume.born_in()), volume.cell().route);
-        Self { born_in, pinned: None, route, current: None, former: None, moves: 0 }
+        Self { born_in, pinned: None, route, current: None, former: None, moves: 0, stay: None }
     }
 
     /// For a question that concerns this cell, and no volume.
     pub fn ending_at(cell: BelievedCell) -> Self {
         let (route, current) = (cell.route, Some(cell));
-        Self { born_in: None, pinned: None, route, current, former: None, moves: 0 }
+        Self { born_in: None, pinned: None, route, current, former: None, moves: 0, stay: None }
     }
 
     /// A manifest may pin a cell that no trail leads to, as when the last one has been retired.

@@ -26,6 +26,7 @@ struct Cell {
     answers: BTreeMap<VolumeId, Answer>,
     /// None in a cell of release 0.7.
     revoked: Option<BTreeSet<MachineTag>>,
+    highest_generation: Option<u16>,
 }
 
 impl Cell {
@@ -41,6 +42,7 @@ impl Cell {
             activation: None,
             answers: BTreeMap::new(),
             revoked: None,
+            highest_generation: None,
         }
     }
 
@@ -59,7 +61,9 @@ impl Cell {
                 let unknown = Answer::VolumeState(VolumeState::Unknown);
                 let answer = match request.asks_for_revocations().zip(self.revoked.clone()) {
                     Some((from, revoked)) => {
-                        Answer::Revocations(from.answer(revoked.into_iter().rev()))
+                        let mut page = from.answer(revoked.into_iter().rev());
+                        page.highest_generation = self.highest_generation;
+                        Answer::Revocations(page)
                     }
                     None => *self.answers.get(&request.caller.volume).unwrap_or(&unknown),
                 };
@@ -212,6 +216,44 @@ fn a_silent_cell_or_one_of_release_0_7_hides_no_revocation() {
     assert!(scene.reader.has_heard_of_revocations());
     scene.cells[0].revoked = Some([ordered].into());
     assert_eq!(scene.watch_for(40).0, Some([known, ordered].into()));
+}
+
+#[test]
+fn a_volume_that_comes_with_no_owner_is_suspect_until_the_export_is_as_new_as_its_cell_knows() {
+    let mut scene = Scene::new();
+    let (cells, id) = (vec![scene.cells[0].reference], scene.volume.id());
+    let read = |scene: &mut Scene, head| {
+        scene.put(0, VolumeState::Live(head));
+        assert_eq!(scene.read(), Some(ReadHead::Live(head)));
+        scene.reader.next_arrival()
+    };
+    let hear = |scene: &mut Scene, generation| {
+        scene.cells[0].highest_generation = generation;
+        scene.watch_for(3);
+        scene.reader.next_arrival()
+    };
+    scene.list(&[0]);
+    scene.cells[0].revoked = Some(BTreeSet::new());
+    assert_eq!(read(&mut scene, live(7, 0)), None);
+    assert_eq!(hear(&mut scene, Some(0)), None);
+
+    // This answer is from before the volume came.
+    scene.reader.watch_revocations(scene.now + Duration::from_secs(1));
+    let late = scene.answers();
+    assert!(!late.is_empty());
+    assert_eq!(read(&mut scene, live(7, 2)), Some((id, true)));
+    scene.deliver(&late);
+    assert_eq!(hear(&mut scene, None), None);
+    assert_eq!(hear(&mut scene, Some(1)), Some((id, true)));
+    let briefing = HostBriefing { cells, highest_generation: 1, ..HostBriefing::default() };
+    scene.reader.take_briefing(&briefing);
+    assert_eq!(scene.reader.next_arrival(), Some((id, false)));
+    assert_eq!(read(&mut scene, live(7, 2)), None);
+
+    assert_eq!(read(&mut scene, live(7, 4)), Some((id, true)));
+    let owner = Some(tallyguard_protocol::ids::OwnerId([1; 16]));
+    assert_eq!(read(&mut scene, Record { owner, ..live(8, 4) }), Some((id, false)));
+    assert_eq!(read(&mut scene, live(8, 4)), None, "a fence is no arrival");
 }
 
 #[test]

@@ -114,7 +114,9 @@ impl Replica {
             let has_read = self.heads.has(*reading) || Bug::UnaskedStoreHasTheExport.is_planted();
             let news = GroupNews {
                 changed_zones: changed_zones(&launch.manifest, self.manifests.latest(), around),
-                has_new_export: has_read && !around.is_export_old,
+                has_new_export: has_read
+                    && !around.is_export_old
+                    && !around.suspect_arrivals.contains(&self.id),
             };
             if told.replace(news) != Some(news) {
                 around.send(link, FromStore::Superseded(news.encode()));

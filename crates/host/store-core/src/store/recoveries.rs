@@ -21,4 +21,14 @@ impl StoreCore {
             self.volumes.values_mut().for_each(|it| it.tell_group_news(&mut self.around));
         }
     }
+
+    /// The same for one volume, which may have been recovered in a cell that it has left. Call it before the reading.
+    pub fn set_arrival_is_suspect(&mut self, volume: VolumeId, is_suspect: bool) {
+        let suspects = &mut self.around.suspect_arrivals;
+        let has_changed =
+            if is_suspect { suspects.insert(volume) } else { suspects.remove(&volume) };
+        if has_changed && let Some(replica) = self.volumes.get_mut(&volume) {
+            replica.tell_group_news(&mut self.around);
+        }
+    }
 }

@@ -23,7 +23,7 @@ pub fn briefing_for(
     names: &mut StoreNames,
 ) -> Result<HostBriefing> {
     let founded = mesh.cells().into_iter().filter(Cell::is_founded);
-    let cells = founded.map(|cell| Ok(cell.charter()?.reference())).collect::<Result<_>>()?;
+    let charters = founded.map(|cell| cell.charter()).collect::<Result<Vec<_>>>()?;
     let plan = StorePlan::read(&mesh.path)?;
     // A store that was dropped long ago may still have copies, which it gives up only to the latest group.
     let lines = plan.current().map(|it| Vec::from_iter(plan.line(it)));
@@ -40,7 +40,8 @@ pub fn briefing_for(
     tombstones.retain(|volume| data_dir.join(volume.to_string()).exists());
     Ok(HostBriefing {
         stores: names.addresses().clone(),
-        cells,
+        cells: charters.iter().map(|it| it.reference()).collect(),
+        highest_generation: charters.iter().map(|it| it.generation()).fold(0, u16::max),
         groups,
         changed_zones: changed_zones(&plan, machine),
         signer_floor,

@@ -1,0 +1,23 @@
+# A move back made an old export pass for a new one
+
+Status: fixed
+Found by: a tester of the core, who read where moves and recoveries meet
+
+**How it showed.** It is [Z594](Z594-hosts-that-missed-a-drain-vouch-for-the-old-state.md) in a second cell. After that cell's recovery the volume was moved back, and two zones' hosts returned with old exports. The old manifest booted, and a deleted key was back. Release 0.7 has it too.
+
+**Cause.** A store took its export for new until it met a successor that the export lacked. The volume's present cell had never been recovered.
+
+**Fix.** The export must be as new as every recovery that the record can have been through, and the cell that has the record knows the latest. Its highest generation rises with each arrival, and each recovery takes one above all in the mesh.
+A cell now states that number beside its revocations, and a host's briefing has the highest in its export. A store that finds a moved record with no owner calls its export old for that volume, until the cell has stated, after that reading, a number that the export reaches.
+
+| Weighed and not built | Why not |
+|---|---|
+| No export counts as new for a volume that has ever moved | After any recovery, every such volume would need every store of three zones. |
+| A record that leaves with no owner carries the generation in its moves | A recovered cell that moves a volume a second time would then outnumber the live record in the other cell. |
+| The boot compares the store's number with the head | The head shows that generation only after the claim. |
+| The store meets every listed cell | Its export may be older than the recovered cell itself. |
+
+**Test.** `a_volume_that_comes_with_no_owner_is_suspect_until_the_export_is_as_new_as_its_cell_knows`.
+
+**Cost.** Up to three bytes in the answer about revocations. It matters only to a moved volume with no owner, while a store of its group is away. Its boot may then wait about a second more.
+It waits for that store if the cell is below level 8, or if the most recently recovered cell has been given up since. A volume that left a recovered cell before its new cell reached level 8 raised no number, and is not covered.
