@@ -221,8 +221,16 @@ fn a_retired_volume_gives_its_space_back_and_its_stores_delete_it() {
 #[test]
 fn a_revoked_host_gets_no_new_volume_and_loses_its_place() {
     let mesh = with_hosts(6);
-    kv_on(&mesh, "ledger", 1).put("key", "value");
-    let revoked = json_of(&mesh, "volume homes ledger")["homes"][0].as_str().unwrap().to_owned();
+    sign(&mesh, "--volume ledger --copies 3 --space 1GiB").ok();
+    let homes = json_of(&mesh, "volume homes ledger")["homes"].as_array().unwrap().clone();
+    let is_home = |host: &usize| homes.contains(&format!("host-{host}").into());
+    // On a crowded machine a spare could stand in, and the count would then be another.
+    let spares = || (0..6).filter(|it| !is_home(it)).map(|it| &mesh.local.hosts()[it]);
+    spares().for_each(|host| host.kill());
+    kv_on(&mesh, "ledger", (0..6).find(is_home).unwrap()).put("key", "value");
+    await_copies(&mesh, "ledger", 3);
+    spares().for_each(|host| host.start().unwrap());
+    let revoked = homes[0].as_str().unwrap().to_owned();
     json_of(&mesh, &format!("order revoke-machine {revoked} --yes"));
     sign(&mesh, "--volume new --copies 3 --space 1GiB").fails(2, "stores plan");
     assert!(await_copies(&mesh, "ledger", 2).to_string().contains("its machine is revoked"));
