@@ -16,7 +16,7 @@ use tar::{EntryType, Header};
 const SEARCH_PATH: &str = "/usr/local/bin:/usr/bin:/bin";
 /// Without it, the loader looks for libraries only in its own few folders.
 const LOADER_CACHE: &str = "/etc/ld.so.cache";
-/// The enclosure has its own. Only `/dev/shm` can take a pack's files.
+/// What is in them is the kernel's. Only `/dev/shm` can take a pack's files.
 const NOT_PACKED: [&str; 3] = ["/dev", "/proc", "/sys"];
 const MAX_LINKS: usize = 40;
 
@@ -167,7 +167,8 @@ impl RootFiles {
         for folder in std::mem::take(&mut self.passed) {
             let next = self.entries.range(folder.clone()..).next();
             let is_packed = next.is_some_and(|(path, _)| path.starts_with(&folder));
-            if !is_packed && !is_special(&folder) && !plan.directory.starts_with(&folder) {
+            let is_provided = folder.starts_with("/proc") || folder == Path::new("/dev");
+            if !is_packed && !is_provided && !plan.directory.starts_with(&folder) {
                 self.entries.insert(folder, RootEntry::Folder);
             }
         }

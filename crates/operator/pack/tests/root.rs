@@ -56,3 +56,15 @@ fn a_library_that_is_among_the_packed_files_is_not_called_missing() {
     let unfound = refusal(&at("main"), "lib");
     assert!(unfound.ends_with("/lib/server"), "{unfound}");
 }
+
+#[test]
+fn a_program_that_is_named_through_a_folder_of_the_kernel_is_found_in_its_pack() {
+    let scratch = tempfile::tempdir().unwrap();
+    let at = |name: &str| scratch.path().join(name);
+    pack("/sys/../dev/pts/../../bin/sh".as_ref(), &[], &at("pack")).unwrap();
+
+    tar::Archive::new(File::open(at("pack")).unwrap()).unpack(at("root")).unwrap();
+    for passed in ["root/sys", "root/dev/pts"] {
+        assert_eq!(fs::read_dir(at(passed)).expect("the path leads nowhere").count(), 0);
+    }
+}
