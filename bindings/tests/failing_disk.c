@@ -1,7 +1,7 @@
 /* Stands between a program and its syncs. It prints what each one covers, for power_cut.py, and
  * with the argument `--fail=N` it fails the one with that number. With `--fail=N,stop=M` it also
  * stops the process at step M, where a step is the end of a sync or of a look at a marker.
- * The variable FAILING_DISK can take the place of the argument. */
+ * The variable FAILING_DISK can take the place of the argument, and SYNC_LOG names a file to print to. */
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <errno.h>
@@ -19,6 +19,7 @@ static int syncs_before_failure = -1, steps_before_stop = -1;
 __attribute__((constructor)) static void read_arguments(int count, char **arguments) {
     const char *setting = getenv("FAILING_DISK") ?: arguments[count - 1];
     sscanf(setting, "--fail=%d,stop=%d", &syncs_before_failure, &steps_before_stop);
+    if (getenv("SYNC_LOG")) stdout = fopen(getenv("SYNC_LOG"), "a");
 }
 
 static void step(void) {

@@ -262,9 +262,12 @@ def test_a_new_directory_and_those_above_it_survive_a_power_cut(
 
     def ask(line: str) -> dict[str, object]:
         command = mesh.command([kv], volume, disk=f"{volume}/new/parent/disk")
-        traced = {**os.environ, "LD_PRELOAD": str(tracer)}
+        # The process that makes the directories does not share the program's output.
+        log = mesh.folder / f"{volume}.syncs"
+        log.write_text("")
+        traced = {**os.environ, "LD_PRELOAD": str(tracer), "SYNC_LOG": str(log)}
         output = subprocess.check_output(command, input=line + "\n", env=traced, text=True)
-        return dict(json.loads(disk.follow(output)[-1]))
+        return dict(json.loads(disk.follow(log.read_text() + output)[-1]))
 
     assert ask('{"op":"put","key":"k","value":"kept"}')["ok"]
     disk.cut_power()
