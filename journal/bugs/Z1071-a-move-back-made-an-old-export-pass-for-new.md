@@ -17,7 +17,8 @@ A cell now states that number beside its revocations, and a host's briefing has 
 | The boot compares the store's number with the head | The head shows that generation only after the claim. |
 | The store meets every listed cell | Its export may be older than the recovered cell itself. |
 
-**Test.** `a_volume_that_comes_with_no_owner_is_suspect_until_the_export_is_as_new_as_its_cell_knows`.
+**Test.** `a_volume_that_comes_with_no_owner_is_suspect_until_the_export_is_as_new_as_its_cell_knows`, and in the simulator
+`two_zones_vouch_for_a_volume_that_may_have_left_a_later_recovery_only_once_that_is_ruled_out`.
 
 **Cost.** Up to three bytes in the answer about revocations. It matters only to a moved volume with no owner, while a store of its group is away. Its boot may then wait about a second more.
 It waits for that store if the cell is below level 8, or if the most recently recovered cell has been given up since. A volume that left a recovered cell before its new cell reached level 8 raised no number, and is not covered.

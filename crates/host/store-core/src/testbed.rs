@@ -14,7 +14,7 @@ use std::time::Duration;
 use tallyguard_copies::{FromStore, ToStore};
 use tallyguard_protocol::copied_volume::CopiedVolume;
 use tallyguard_protocol::head_reader::HeadReading;
-use tallyguard_protocol::ids::{MachineTag, OwnerId, PublicKey};
+use tallyguard_protocol::ids::{MachineTag, OwnerId, PublicKey, VolumeId};
 use tallyguard_protocol::store_link::{LinkPeer, StorePeer};
 use tallyguard_protocol::store_settings::HostBriefing;
 
@@ -222,6 +222,13 @@ impl StoreFleet {
     /// See [`StoreCore::set_export_is_old`]. It lasts until the store is killed.
     pub fn set_export_is_old(&mut self, store: usize, is_old: bool) {
         self.stores[store].core.iter_mut().for_each(|core| core.set_export_is_old(is_old));
+        self.drain(store);
+    }
+
+    /// See [`StoreCore::set_arrival_is_suspect`]. It lasts until the store is killed.
+    pub fn set_arrival_is_suspect(&mut self, store: usize, volume: VolumeId, is_suspect: bool) {
+        let cores = self.stores[store].core.iter_mut();
+        cores.for_each(|core| core.set_arrival_is_suspect(volume, is_suspect));
         self.drain(store);
     }
 

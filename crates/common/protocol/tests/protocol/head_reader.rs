@@ -238,7 +238,8 @@ fn a_volume_that_comes_with_no_owner_is_suspect_until_the_export_is_as_new_as_it
     assert_eq!(hear(&mut scene, Some(0)), None);
 
     // This answer is from before the volume came.
-    scene.reader.watch_revocations(scene.now + Duration::from_secs(1));
+    scene.now += Duration::from_secs(1);
+    scene.reader.watch_revocations(scene.now);
     let late = scene.answers();
     assert!(!late.is_empty());
     assert_eq!(read(&mut scene, live(7, 2)), Some((id, true)));

@@ -305,6 +305,23 @@ fn an_owner_carries_on_with_old_exports_in_three_zones_or_once_one_of_two_has_th
 }
 
 #[test]
+fn two_zones_vouch_for_a_volume_that_may_have_left_a_later_recovery_only_once_that_is_ruled_out() {
+    holds_on_six(&[], "", |world| {
+        world.volume = signed_for(1, &[0, 1, 2]);
+        let (volume, owner) = (world.volume.id(), world.write_alone(1)?);
+        world.run_for(ms(1500))?;
+        world.kill(owner);
+        world.stop_store(0, FOR_GOOD);
+        (1..3).for_each(|host| world.stores.set_arrival_is_suspect(host, volume, true));
+        world.recover(world.mesh.record);
+        (world.expects_an_alarm, world.plan.options.timeout) = (true, ms(4000));
+        world.expect_refusal(1, Code::Unavailable)?;
+        world.stores.set_arrival_is_suspect(2, volume, false);
+        world.boot(1).map(drop)
+    });
+}
+
+#[test]
 fn the_two_other_zones_do() {
     holds_on_six(&[], "", |world| {
         world.volume = signed_for(1, &[0, 1, 2]);
