@@ -45,7 +45,7 @@ impl Imports {
 
 /// What an exported volume means to this cell.
 #[derive(PartialEq, Eq)]
-enum Arrival {
+enum ExportNews {
     New,
     /// The cell has it, or something later.
     Known,
@@ -57,7 +57,7 @@ impl StateMachine {
     fn certain_refusal(&self, import: &Import) -> Option<OrderRefused> {
         if self.state.imports.has_used(import) {
             let unsettled = |&&(volume, export): &&(VolumeId, Export)| {
-                self.arrival(import, volume, export) != Arrival::Known
+                self.arrival(import, volume, export) != ExportNews::Known
             };
             let &(volume, _) = import.volumes.iter().find(unsettled)?;
             let is_conflict = self.state.imports.conflicts.contains(&volume);
@@ -92,9 +92,9 @@ impl StateMachine {
         let mut outcome = Ok(());
         for &(volume, export) in &import.volumes {
             match self.arrival(import, volume, export) {
-                Arrival::New => self.take(volume, export, &import.highest_generation),
-                Arrival::Known => {}
-                Arrival::Conflict => {
+                ExportNews::New => self.take(volume, export, &import.highest_generation),
+                ExportNews::Known => {}
+                ExportNews::Conflict => {
                     self.state.imports.conflicts.insert(volume);
                     outcome = Err(OrderRefused::Conflict(volume));
                 }
@@ -107,23 +107,23 @@ impl StateMachine {
         outcome
     }
 
-    fn arrival(&self, import: &Import, volume: VolumeId, export: Export) -> Arrival {
+    fn arrival(&self, import: &Import, volume: VolumeId, export: Export) -> ExportNews {
         match (self.volume_state(volume), export) {
-            (VolumeState::Unknown, _) => Arrival::New,
+            (VolumeState::Unknown, _) => ExportNews::New,
             (VolumeState::Moved { moves, .. }, Export::Live(record, _)) if moves < record.moves => {
-                Arrival::New
+                ExportNews::New
             }
             (VolumeState::Moved { to, .. }, Export::Destroyed)
                 if to.route == import.source.route() =>
             {
                 // If the order has been used, the volume left for its source afterwards.
                 let is_overtaken = self.state.level >= 3 && self.state.imports.has_used(import);
-                if is_overtaken { Arrival::Known } else { Arrival::New }
+                if is_overtaken { ExportNews::Known } else { ExportNews::New }
             }
             (VolumeState::Live(ours), Export::Live(theirs, _)) if !ours.follows(&theirs) => {
-                Arrival::Conflict
+                ExportNews::Conflict
             }
-            _ => Arrival::Known,
+            _ => ExportNews::Known,
         }
     }
 
