@@ -12,11 +12,11 @@ pub(super) struct Arrivals {
     /// The highest generation in the export.
     listed: u16,
     /// The volumes that have not been seen with an owner since their last move.
-    unclaimed: BTreeMap<VolumeId, Arrival>,
+    unclaimed: BTreeMap<VolumeId, OwnerlessStay>,
     changed: BTreeSet<VolumeId>,
 }
 
-struct Arrival {
+struct OwnerlessStay {
     cell: Route,
     /// Only a request with a higher serial was sent after the volume had come.
     seen_at: u64,
@@ -43,7 +43,8 @@ impl Arrivals {
         // A recovery clears the owner.
         let is_suspect = head.moves > 0 && head.owner.is_none();
         if is_suspect {
-            self.unclaimed.insert(volume, Arrival { cell, seen_at: serial, generation: None });
+            self.unclaimed
+                .insert(volume, OwnerlessStay { cell, seen_at: serial, generation: None });
             self.changed.insert(volume);
         }
         is_suspect
@@ -64,7 +65,7 @@ impl Arrivals {
 
     pub fn next_change(&mut self) -> Option<(VolumeId, bool)> {
         let volume = self.changed.pop_first()?;
-        let may_be_later = |it: &Arrival| it.generation.is_none_or(|it| it > self.listed);
+        let may_be_later = |it: &OwnerlessStay| it.generation.is_none_or(|it| it > self.listed);
         Some((volume, self.unclaimed.get(&volume).is_some_and(may_be_later)))
     }
 }
