@@ -36,6 +36,22 @@ def test_a_static_pool_replaces_its_connection_only_once_all_have_left_it(python
     assert python("engine.connect().exec_driver_sql('PRAGMA foreign_keys').scalar()") == 0
 
 
+def test_a_user_who_comes_as_the_pool_takes_a_connection_back_gets_no_setting(
+    python: Python,
+) -> None:
+    python.run(
+        "comers = []",
+        "class Eager(sa.QueuePool):",
+        "    def _do_return_conn(self, entry):",
+        "        super()._do_return_conn(entry)",
+        "        comers or comers.append(engine.connect())",
+        "engine = make(poolclass=Eager, isolation_level='AUTOCOMMIT')",
+        "first = engine.connect(); first.exec_driver_sql('PRAGMA foreign_keys = ON')",
+        "first.close()",
+    )
+    assert python("comers[0].exec_driver_sql('PRAGMA foreign_keys').scalar()") == 0
+
+
 def test_a_session_takes_a_setting_only_on_a_connection_that_it_binds(python: Python) -> None:
     python.run(
         "engine = make(isolation_level='AUTOCOMMIT'); db = engine.connect()",

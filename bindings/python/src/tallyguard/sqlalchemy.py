@@ -9,7 +9,7 @@ from functools import wraps
 from typing import Any, TypeVar, cast
 from weakref import WeakKeyDictionary, WeakSet
 
-from sqlalchemy import URL, Connection, Engine, Pool, QueuePool, Transaction, event
+from sqlalchemy import URL, Connection, Engine, Pool, QueuePool, StaticPool, Transaction, event
 from sqlalchemy.dialects import registry
 from sqlalchemy.dialects.sqlite.base import SQLiteExecutionContext
 from sqlalchemy.dialects.sqlite.pysqlite import SQLiteDialect_pysqlite
@@ -169,7 +169,9 @@ def _hand_out(db: Any, entry: ConnectionPoolEntry, user: PoolProxiedConnection) 
     A `StaticPool` lends one connection to several at once, who then share all of it.
     """
     if isinstance(db, sql.Connection):
-        is_shared = any(other.is_valid for other in entry.info.get(_USERS, ()))
+        # Other pools can lend it again while its last user is still valid.
+        is_static = isinstance(cast(Any, user)._pool, StaticPool)
+        is_shared = is_static and any(other.is_valid for other in entry.info.get(_USERS, ()))
         if not is_shared and db._take_settings_change() and _USERS in entry.info:
             raise DisconnectionError("its last user changed a setting")
         entry.info.setdefault(_USERS, WeakSet()).add(user)
