@@ -31,7 +31,7 @@ Release 0.6 took 28 s beside those runs. It never spilled, so it wrote no segmen
 With syncs of 1.5 s, rewriting 190 MiB took 56 s. Merges went at a piece a sync until writes had to wait for them. They now gather beside any long backlog, which made it 46 s.
 
 Larger segments need a larger reserve. But they are no larger than the volume's would be once it had filled that room. A hidden quota makes that room seem far larger than it is: under one of 700 MiB, a volume
-made segments of 64 MiB, lacked their reserve, and was `too_large` at 368 MB. So the reserve now holds two such segments before they are made. That was not enough: [Z952](bugs/Z952-long-segments-cost-room-under-a-hidden-quota.md) is open. Volumes with copies keep their sizes, since stores take only short messages at once.
+made segments of 64 MiB, lacked their reserve, and was `too_large` at 368 MB. So the reserve now holds two such segments before they are made. That was not enough, so a tight volume also [cuts them up again](bugs/Z952-long-segments-cost-room-under-a-hidden-quota.md). Volumes with copies keep their sizes, since stores take only short messages at once.
 
 ## Cost on a quick disk
 

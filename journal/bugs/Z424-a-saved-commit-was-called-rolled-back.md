@@ -10,6 +10,7 @@ Found by: a tester of the clients
 **Fix.** Every statement, paused or not, ends in `SqlSession::conclude`. If that statement has sent a commit, its error is in doubt, even one of SQLite's own. A lone `OR FAIL` statement keeps its constraint's error, since it commits its earlier rows on a plain file too.
 
 **Test.** `a_commit_succeeds_though_temporary_files_have_no_room_left`. It showed the error in doubt until [Z440](Z440-temporary-data-is-refused-for-too-long.md) was fixed. Emptying a journal now cannot fail, so that commit succeeds, and no other way to fail after one is known.
+So `a_commit_that_was_sent_fails_only_in_doubt` plants a failure of the volume and one of SQLite, after a `COMMIT` and after a lone statement.
 
 **Cost.** None.
 

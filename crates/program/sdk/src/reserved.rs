@@ -3,7 +3,7 @@
 use crate::changes::Changes;
 use crate::instance::BacklogRule;
 use crate::wiped::Wiped;
-use crate::{Error, Pending, Stall, TICK, Volume};
+use crate::{Code, Error, Pending, Stall, TICK, Volume};
 use std::time::{Duration, Instant};
 
 /// Rewrites that go on for this long without making its room may never do so, as beside other writers.
@@ -76,6 +76,28 @@ impl ReservedWrite {
             }
             wait.pause();
         }
+    }
+}
+
+impl Volume {
+    /// For the SQLite adapter, after the ack of a write that is no commit has failed with `error`. If only a long
+    /// spill has held that up, it waits on until every write so far is acked, for as long as it `may_wait`.
+    #[doc(hidden)]
+    pub fn outwait_a_spill(
+        &self,
+        mut error: Error,
+        may_wait: impl Fn() -> bool,
+    ) -> Result<(), Error> {
+        let (began, timeout) = (Instant::now(), self.driver.timeout);
+        while error.code() == Code::Unavailable
+            && began.elapsed() < LONGEST_WAIT_FOR_ROOM
+            && may_wait()
+            && self.driver.lock()?.instance.waits_for_a_spill(timeout)
+        {
+            let Err(later) = self.confirm().wait() else { return Ok(()) };
+            error = later;
+        }
+        Err(error)
     }
 }
 

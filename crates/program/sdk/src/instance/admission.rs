@@ -67,6 +67,7 @@ impl Log {
             return self.budget.ceiling = rule.ceiling(rule.table.bytes) as usize;
         };
         let again = self.room.refused.map(|it| WriteSize { table: rule.table + it.table, ..it });
+        layers.follow_the_syncs(&rule, self.room.capacity.questions());
         layers.follow(&rule, again.is_some_and(|write| rule.shortfall(write) > 0), store);
     }
 

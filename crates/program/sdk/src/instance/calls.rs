@@ -83,6 +83,15 @@ impl Instance {
         Ok(self.serving()?.0.log.backlog_bytes())
     }
 
+    /// Whether the mesh has acked all that it was asked to, and the rest waits for a spill that is getting further.
+    pub(crate) fn waits_for_a_spill(&mut self, timeout: std::time::Duration) -> bool {
+        let marks = &self.bare.ownership.watermarks;
+        let is_well = marks.acked >= marks.sealed && self.disk_waits.answers_within(timeout / 2);
+        let is_spilling = |layers: &super::layers::LayerFiles| layers.is_writing_a_spill();
+        is_well
+            && self.serving().is_ok_and(|it| it.0.log.layers.as_deref().is_some_and(is_spilling))
+    }
+
     /// How many the disk has ended.
     pub(crate) fn disk_operations(&self) -> u64 {
         self.disk_waits.ended

@@ -44,6 +44,11 @@ impl DiskWaits {
             && self.longest().is_multiple_of(TICKS_IN_A_SECOND);
     }
 
+    /// Whether no operation has been outstanding for that long.
+    pub fn answers_within(&self, time: Duration) -> bool {
+        TICK * self.longest() < time
+    }
+
     pub fn take_report(&mut self) -> bool {
         std::mem::take(&mut self.owes_a_report)
     }

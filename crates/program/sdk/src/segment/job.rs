@@ -48,6 +48,8 @@ pub(super) struct JobOutput {
     pub job: JobId,
     pub writer: SegmentWriter,
     pub segment_bytes: u64,
+    /// A longer segment of an input is written again, even if it overlaps none.
+    pub longest_moved: u64,
     /// No run lies beneath it, so a deletion would hide nothing.
     pub is_oldest: bool,
 }
@@ -76,7 +78,8 @@ struct JobWork {
 impl JobOutput {
     fn can_take_as_it_is(&self, part: &SegmentPart) -> bool {
         let is_clean = !self.is_oldest || part.segment.facts.deletions == 0;
-        part.is_whole && is_clean && part.segment.bytes() >= self.segment_bytes / LEAST_MOVED_SHARE
+        let sizes = self.segment_bytes / LEAST_MOVED_SHARE..=self.longest_moved;
+        part.is_whole && is_clean && sizes.contains(&part.segment.bytes())
     }
 }
 

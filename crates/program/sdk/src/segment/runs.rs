@@ -21,6 +21,9 @@ use std::sync::Arc;
 use tallyguard_layout::{Damage, FileName, Listed};
 use tallyguard_protocol::planted::Bug;
 
+/// A segment is *long* past this many times the present size, as when it was made on slow syncs.
+const LONG_MULTIPLE: u64 = 2;
+
 /// Clones are cheap, and keep their segments from being removed. The default has never spilled.
 #[derive(Clone, Default)]
 pub(crate) struct Runs(Option<Arc<RunList>>);
@@ -36,6 +39,8 @@ struct RunList {
     damaged: Vec<FileName>,
     /// Everything is to be merged into one run, whether or not that is due.
     is_compacting: bool,
+    /// Merges move no long segment whole, since the reserve for one costs room.
+    shortens: bool,
     /// See [`plan::guess`].
     misses: u32,
     last_job: u64,
@@ -196,7 +201,7 @@ impl Runs {
         spill.has_step_out = true;
         let (job, is_oldest) = (spill.job, list.runs.len() == 1);
         let writer = SegmentWriter::new(keys, file, sizes, !is_oldest);
-        let output = JobOutput { job, writer, segment_bytes, is_oldest };
+        let output = JobOutput { job, writer, segment_bytes, longest_moved: 0, is_oldest };
         Some(SegmentJob::spill(output, table, &spill.next_key))
     }
 
@@ -221,7 +226,9 @@ impl Runs {
             Vec::from_iter(list.runs[place.start..place.end - 1].iter().map(|it| it.parts.clone()));
         // Few reads of the oldest run are for keys that it lacks, and its filters would crowd the cache.
         let writer = SegmentWriter::new(keys, file, sizes, !is_oldest);
-        Some(SegmentJob::merge(JobOutput { job, writer, segment_bytes, is_oldest }, &inputs))
+        let longest_moved = if list.shortens { LONG_MULTIPLE * segment_bytes } else { u64::MAX };
+        let output = JobOutput { job, writer, segment_bytes, longest_moved, is_oldest };
+        Some(SegmentJob::merge(output, &inputs))
     }
 
     /// Returns the segments that it replaced, and whether it finished the spill.
@@ -272,8 +279,14 @@ impl Runs {
         self.replan(|list| list.damaged.clear());
     }
 
-    pub fn compact(&mut self) {
-        self.replan(|list| list.is_compacting = true);
+    /// From now on, merges also cut up any segments that are long for a volume of this size.
+    pub fn compact(&mut self, sizes: SegmentSizes) {
+        let longest = LONG_MULTIPLE * sizes.segment_for(self.stored_bytes());
+        let has_long = self.files().any(|listed| listed.length > longest);
+        self.replan(|list| {
+            list.is_compacting = true;
+            list.shortens |= has_long;
+        });
     }
 
     /// For a merge that lacks room, and has no step out. Newer runs may have the deletions with which it would fit, so
@@ -288,7 +301,7 @@ impl Runs {
             list.merges.clear();
             list.runs.retain(|run| !run.parts.is_empty());
             list.runs.iter_mut().for_each(|run| run.job = None);
-            self.compact();
+            self.replan(|list| list.is_compacting = true);
         }
         is_due
     }

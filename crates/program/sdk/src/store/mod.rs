@@ -216,8 +216,8 @@ impl Store {
     }
 
     /// Has all the runs merged into one, whether or not that is due.
-    pub fn compact(&mut self) {
-        self.runs.compact();
+    pub fn compact(&mut self, sizes: SegmentSizes) {
+        self.runs.compact(sizes);
     }
 
     /// For a boot, before it applies the entries of the record that has this list. No step may be out.

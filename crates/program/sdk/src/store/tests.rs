@@ -225,7 +225,7 @@ fn the_layers_hold_what_a_map_does_through_spills_merges_and_restarts() {
             match random.random_range(0..2000) {
                 0..12 => rig.freeze(),
                 12 => (old, ()) = (None, rig.restart()),
-                13 => rig.store.compact(),
+                13 => rig.store.compact(SIZES),
                 14..17 => old = Some((rig.store.clone(), rig.model.clone())),
                 17..30 if !rig.jobs.is_empty() => rig.store.give_up(rig.jobs.remove(0).id(), None),
                 30..150 => rig.start_jobs(),
@@ -249,7 +249,7 @@ fn the_layers_hold_what_a_map_does_through_spills_merges_and_restarts() {
         rig.restart();
         rig.check(&rig.store, &rig.model, &[], None);
         rig.spill();
-        rig.store.compact();
+        rig.store.compact(SIZES);
         rig.settle();
         rig.check(&rig.store, &rig.model, &[], None);
         assert!(most_runs > 3 && rig.store.runs().count() == 1, "{most_runs}");

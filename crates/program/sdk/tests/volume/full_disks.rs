@@ -20,7 +20,7 @@ fn small_disk(seed: u64) -> (Rig, usize) {
 }
 
 /// Tries again for as long as it is told to.
-fn set(rig: &mut Rig, owner: usize, key: &[u8], value: Option<&[u8]>) -> Result<(), Error> {
+pub fn set(rig: &mut Rig, owner: usize, key: &[u8], value: Option<&[u8]>) -> Result<(), Error> {
     let mut idle_tries = 0;
     loop {
         let (result, ticket) = rig.instance(owner).transact(|tx| match value {

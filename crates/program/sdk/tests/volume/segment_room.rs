@@ -1,8 +1,9 @@
 //! How much of a roomy disk a volume with segments takes, and how long its writes wait to keep that low.
 
+use crate::full_disks::set;
 use crate::rig::{Event, OPTIONS, Rig};
 use crate::spills::{assert_no_file_is_left_over, is_of_a_merge, spilling_rig};
-use tallyguard_sdk::{SpillLimits, TICK};
+use tallyguard_sdk::{Code, SpillLimits, TICK};
 
 const TABLE_BYTES: usize = 64 << 10;
 const VALUE_BYTES: usize = 2000;
@@ -62,17 +63,27 @@ fn updates_that_outrun_merges_leave_room_for_the_reserve_within_twice_the_data()
     assert!(writer.peak < 1.85, "{}", writer.peak);
 }
 
+#[derive(Debug, Clone, Copy)]
+enum KeyOrder {
+    Spread,
+    /// A merge can move these segments whole.
+    Rising,
+}
+
 /// Loads twelve tables on a roomy disk. Returns the owner too, and how many syncs have followed each other.
-fn load_with_syncs_of(ticks: usize) -> (Rig, usize, usize) {
+fn load_with_syncs_of(ticks: usize, order: KeyOrder, table: usize) -> (Rig, usize, usize) {
     let mut rig = spilling_rig(0);
     // As in real volumes, a table has sixteen of the smallest segments.
-    rig.options.spills = SpillLimits::scaled_to(TABLE_BYTES);
-    rig.options.spills.sizes.least_segment = TABLE_BYTES / 16;
-    (rig.options.spills.sizes.piece, rig.capacity) = (TABLE_BYTES / 32, Some(1000 * TABLE_BYTES));
+    rig.options.spills = SpillLimits::scaled_to(table);
+    rig.options.spills.sizes.least_segment = table / 16;
+    (rig.options.spills.sizes.piece, rig.capacity) = (table / 32, Some(1000 * table));
     let (owner, mut syncs) = (rig.boot(0).unwrap(), 0);
-    let value = "v".repeat(TABLE_BYTES / 64);
+    let value = "v".repeat(table / 64);
     for round in 0..24 {
-        let keys = (0..32).map(|key| format!("{key:02}{round:02}"));
+        let keys = (0..32).map(|key| match order {
+            KeyOrder::Spread => format!("{key:02}{round:02}"),
+            KeyOrder::Rising => format!("{round:02}{key:02}"),
+        });
         let last = keys.map(|key| rig.start_put(owner, &key, &value)).last().unwrap();
         while rig.instance(owner).outcome(&last).is_none() {
             while rig.step_where(|event| !matches!(event, Event::Sync(..))) {}
@@ -88,30 +99,58 @@ fn load_with_syncs_of(ticks: usize) -> (Rig, usize, usize) {
     (rig, owner, syncs)
 }
 
-/// The quota shows only at the end of the load. It looks for the least room in which one more write is taken.
+/// The quota shows only at the end of the load. Writes then go on until the first that is too large.
+#[test]
+fn a_tight_volume_gets_back_the_reserve_of_its_long_segments() {
+    // With a smaller one, the lists of short segments would take as much as the reserve for long ones.
+    let table = 1 << 20;
+    for order in [KeyOrder::Spread, KeyOrder::Rising] {
+        let [quick, slow] = [0, 2].map(|ticks| {
+            let (mut rig, owner, _) = load_with_syncs_of(ticks, order, table);
+            rig.capacity = Some(26 * table);
+            rig.instance(owner).check_files();
+            let value = vec![1; table / 64];
+            let is_refused = |key: &usize| {
+                let outcome =
+                    set(&mut rig, owner, format!("later{key:04}").as_bytes(), Some(&value));
+                outcome.inspect_err(|error| assert_eq!(error.code(), Code::TooLarge)).is_err()
+            };
+            (0..10_000).find(is_refused).unwrap()
+        });
+        println!("{order:?} {slow} {quick}");
+        // Sixteen are a quarter of a table.
+        assert!(quick > 64 && slow + 16 >= quick, "{order:?}: {slow} more values for {quick}");
+    }
+}
+
+/// Whether one more write is taken at once, if a quota leaves so many quarters of a table after the load.
+fn takes_a_write(ticks: usize, table: usize, quarters: usize) -> bool {
+    let (mut rig, owner, _) = load_with_syncs_of(ticks, KeyOrder::Spread, table);
+    let owner = rig.instance(owner);
+    owner.check_files();
+    assert!(owner.take_room_request());
+    owner.note_room((quarters * table / 4) as u64);
+    owner.transact(|tx| tx.put("later", "v")).unwrap().0.is_ok()
+}
+
+#[test]
+fn slow_syncs_cost_no_room_under_a_hidden_quota() {
+    let [quick, slow] =
+        [0, 2].map(|ticks| (4..80).find(|it| takes_a_write(ticks, TABLE_BYTES, *it)).unwrap());
+    assert!(slow <= quick + 1, "{slow} quarters of a table for {quick}");
+}
+
+/// With a larger table, the lists of short segments no longer make up for the reserve of long ones.
 #[test]
 #[should_panic = "long segments have taken their room"]
-fn known_issue_slow_syncs_cost_no_room_under_a_hidden_quota() {
-    let [quick, slow] = [0, 2].map(|ticks| {
-        let takes_a_write = |quarters: &usize| {
-            let (mut rig, owner, _) = load_with_syncs_of(ticks);
-            let owner = rig.instance(owner);
-            owner.check_files();
-            assert!(owner.take_room_request());
-            owner.note_room((quarters * TABLE_BYTES / 4) as u64);
-            owner.transact(|tx| tx.put("later", "v")).unwrap().0.is_ok()
-        };
-        (4..80).find(takes_a_write).unwrap()
-    });
-    assert!(
-        slow <= quick + 1,
-        "long segments have taken their room: {slow} quarters of a table for {quick}"
-    );
+fn known_issue_slow_syncs_delay_no_write_under_a_hidden_quota() {
+    let quick = Vec::from_iter(0..80).partition_point(|it| !takes_a_write(0, 1 << 20, *it));
+    assert!(takes_a_write(2, 1 << 20, quick + 1), "long segments have taken their room");
 }
 
 #[test]
 fn where_syncs_are_slow_and_room_is_ample_a_table_takes_few_of_them() {
-    let syncs = load_with_syncs_of(2).2;
+    let syncs = load_with_syncs_of(2, KeyOrder::Spread, TABLE_BYTES).2;
     assert!(syncs < 12 * 12, "{syncs}");
 }
 

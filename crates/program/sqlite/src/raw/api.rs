@@ -32,6 +32,7 @@ unsafe extern "C" {
     pub fn tgs_set_up(default_vfs: Data) -> c_int;
     pub fn tgs_is_in_child() -> c_int;
     pub fn tgs_roll_back(db: *mut Db);
+    pub fn tgs_finish_rollbacks(db: *mut Db);
     pub fn tgs_show_busy_timeout(db: *mut Db, ms: c_int);
     pub fn tgs_shown_busy_timeout(db: *mut Db) -> c_int;
     pub fn tgs_writes_main(statement: *mut Stmt) -> c_int;

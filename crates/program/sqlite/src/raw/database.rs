@@ -99,6 +99,11 @@ impl Database {
         }
     }
 
+    /// Frees what a failed transaction has left in temporary databases.
+    pub fn finish_rollbacks(&self) {
+        unsafe { api::tgs_finish_rollbacks(self.raw()) }
+    }
+
     pub fn counts(&self) -> ChangeCounts {
         unsafe {
             ChangeCounts {

@@ -106,6 +106,17 @@ HIDDEN void tgs_roll_back(sqlite3 *db) {
   db->autoCommit = 1;
 }
 
+/* After a failed write, SQLite rolls a temporary database back only as that is next read. */
+HIDDEN void tgs_finish_rollbacks(sqlite3 *db) {
+  for (int at = 1; at < db->nDb; at++) {
+    Btree *tree = db->aDb[at].pBt;
+    if (!tree || sqlite3BtreeTxnState(tree) != SQLITE_TXN_NONE) continue;
+    const Pager *pager = sqlite3BtreePager(tree);
+    int is_put_off = pager->eState == PAGER_OPEN && isOpen(pager->jfd);
+    if (is_put_off && sqlite3BtreeBeginTrans(tree, 0, 0) == SQLITE_OK) sqlite3BtreeCommit(tree);
+  }
+}
+
 /* For hiding the engine's own statements from changes() and total_changes(). */
 HIDDEN void tgs_set_changes(sqlite3 *db, sqlite3_int64 last, sqlite3_int64 total) {
   db->nChange = last;

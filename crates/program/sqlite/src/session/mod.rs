@@ -3,6 +3,8 @@
 //! What this returns is not confirmed. It notes in a [`Trace`] what the gate has to know.
 
 mod paused;
+#[cfg(test)]
+mod tests;
 
 use crate::code;
 use crate::nesting::{Nesting, Outlook};
@@ -90,6 +92,10 @@ impl SqlSession {
         self.trace = Trace::default();
         let context = self.db.context();
         context.hold.borrow_mut().start_call();
+        // A whole closure has one timeout.
+        if self.closure.is_none() {
+            context.patience.set_expiry(None);
+        }
         let was_interrupted = context.patience.set_interrupted(false);
         self.paused.iter_mut().for_each(|paused| paused.is_interrupted |= was_interrupted);
     }
@@ -464,6 +470,8 @@ impl SqlSession {
         self.db.roll_back();
         let context = self.db.context();
         let _of_the_rollback = (context.take_failure(), context.take_reason());
+        self.db.finish_rollbacks();
+        let _of_its_rest = (context.take_failure(), context.take_reason());
         context.hold.borrow_mut().release();
         self.transaction = TransactionState::default();
     }

@@ -88,7 +88,6 @@ impl Hold {
     pub fn start_call(&mut self) {
         (self.is_confirmed, self.has_new_snapshot, self.last_ack) = (false, false, None);
         (self.sent_bytes, self.unacked_bytes) = (None, 0);
-        self.patience.set_expiry(None);
     }
 
     pub fn start_statement(&mut self) -> Result<(), Error> {

@@ -114,11 +114,14 @@ impl Outbox {
             self.patience.expiry().map_or(Ok(()), Err)?;
             let (oldest, _) = self.in_flight.pop_front().expect("it is not empty");
             began.get_or_insert_with(Instant::now);
+            let Err(error) = oldest.wait() else { continue };
+            let may_wait = || !self.patience.is_interrupted();
             // This write is no commit, so nothing that a caller can see is in doubt.
-            oldest.wait().map_err(|error| match error {
+            self.volume.outwait_a_spill(error, may_wait).map_err(|error| match error {
                 Error::InDoubt(cause) => self.after_waiting(*cause),
                 other => self.after_waiting(other),
             })?;
+            self.in_flight.clear();
         }
         began.into_iter().for_each(|began| self.note_wait(began.elapsed()));
         Ok(())

@@ -21,6 +21,8 @@ const MOST_TIMES_THE_VOLUME: usize = 4;
 const BYTES_FOR_ROLLBACKS: usize = ALL_SCRATCH_BYTES / 2;
 /// A file may hold this much in memory whatever the others do, so that a large sort fails no small statement.
 const OWN_BYTES: usize = SCRATCH_BYTES / 8;
+/// With less room than this, blocks stay in memory for as long as they can. So those never take the last of it.
+const AMPLE_ROOM: usize = 2 * ALL_SCRATCH_BYTES;
 const WITH_NO_ROOM: &str = "temporary data, for which the volume's disk has no room,";
 
 /// What the temporary files of one volume share.
@@ -131,9 +133,10 @@ impl Scratch {
         }
         let size = self.space.volume.snapshot()?.size_if_large()?;
         // Unless it must, it does not make a small volume a large one, which that would stay for ever.
-        let outcome = match size {
-            None if !must => Ok(()),
-            _ => self.overflow(size.unwrap_or(0), must, grows, meanwhile),
+        let goes = must || size.is_some() && self.space.volume.room_on_disk()? >= AMPLE_ROOM;
+        let outcome = match goes {
+            true => self.overflow(size.unwrap_or(0), must, grows, meanwhile),
+            false => Ok(()),
         };
         self.count();
         self.next_try = self.counted + SCRATCH_BYTES;

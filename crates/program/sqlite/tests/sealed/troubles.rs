@@ -9,6 +9,8 @@ use tallyguard_sdk::protocol::Hash;
 use tallyguard_sdk::testbed::Files;
 use tallyguard_sdk::{Completion, Disk, DiskOp, FileName, News, SpillLimits, Stall};
 
+const SLOW_APPEND: Duration = Duration::from_millis(200);
+
 #[derive(Default)]
 struct Troubles {
     /// It says that it has no room, though it takes every write.
@@ -19,6 +21,8 @@ struct Troubles {
     has_a_reserve: AtomicBool,
     reads_time_out: AtomicBool,
     timeouts: AtomicUsize,
+    /// So many appends to segments are still to take [`SLOW_APPEND`].
+    slow_appends: AtomicUsize,
 }
 
 #[derive(Clone, Default)]
@@ -33,6 +37,16 @@ impl Disk for TroubledDisk {
         match (&op, self.1.quota) {
             (DiskOp::Append { bytes, .. }, Some(quota)) if used(&self.0) + bytes.len() > quota => {
                 std::thread::spawn(|| done.finish(Err(ErrorKind::QuotaExceeded.into())));
+            }
+            (DiskOp::Append { file, .. }, _)
+                if file.is_segment() && self.1.slow_appends.load(SeqCst) > 0 =>
+            {
+                _ = self.1.slow_appends.fetch_update(SeqCst, SeqCst, |it| it.checked_sub(1));
+                let disk = self.0.clone();
+                std::thread::spawn(move || {
+                    std::thread::sleep(SLOW_APPEND);
+                    disk.submit(op, done);
+                });
             }
             _ => self.0.submit(op, done),
         }
@@ -144,6 +158,34 @@ fn with_an_overflowed_table(mesh: &MemoryMesh, disk: &TroubledDisk) -> (Volume, 
     (volume, db)
 }
 
+#[test]
+fn a_temporary_table_that_fits_in_memory_leaves_the_last_room_alone() {
+    let troubles = Troubles { quota: Some(120 << 20), ..Troubles::default() };
+    let (mesh, disk) = (MemoryMesh::new(1), TroubledDisk(MemoryDisk::default(), troubles.into()));
+    let volume = launch(&mesh, &disk, SpillLimits::scaled_to(4 << 20));
+    let db = connect(&volume);
+    db.execute_batch(&format!("CREATE TABLE t AS {}", large_rows(150))).unwrap();
+    db.execute_batch(&format!("CREATE TEMP TABLE copy AS {}", large_rows(400))).unwrap();
+    assert_eq!(temporary_keys(&volume), 0);
+}
+
+#[test]
+fn a_refused_temporary_table_leaves_the_volume_at_once() {
+    let (mesh, disk) = (MemoryMesh::new(1), TroubledDisk::default());
+    let volume = launch(&mesh, &disk, SpillLimits::scaled_to(32 << 20));
+    let (db, troubles, rows) = (connect(&volume), disk.1.clone(), AtomicUsize::new(0));
+    db.execute_batch(&format!("CREATE TABLE t AS {}", large_rows(600))).unwrap();
+    db.create_scalar_function("fills_the_disk", 0, false, move |_| {
+        troubles.seems_full.store(rows.fetch_add(1, SeqCst) > 400, SeqCst);
+        Ok(1)
+    })
+    .unwrap();
+    let copy = format!("CREATE TEMP TABLE copy AS {} WHERE fills_the_disk()", large_rows(3000));
+    assert_eq!(failure(&db, &copy).code(), Code::TooLarge);
+    let left = temporary_keys(&volume);
+    assert!(left <= 2, "{left} are more than the first page and the header");
+}
+
 /// The disk must be stopped.
 fn fill_the_backlog(volume: &Volume) {
     for key in 0_u32.. {
@@ -229,6 +271,32 @@ fn a_backlog_that_stays_full_takes_one_timeout() {
     drop(stopped);
     assert_eq!(fate(&error), IN_DOUBT);
     assert!(error.to_string().contains("earlier writes still wait"), "{error}");
+}
+
+#[test]
+fn a_closure_takes_one_timeout_too() {
+    let launch = Launch::waiting(TIMEOUT);
+    let stopped = launch.disk.files();
+    fill_the_backlog(&launch.volume);
+    let load = format!("INSERT INTO t SELECT v FROM ({})", large_rows(200));
+    let error = tallyguard_sqlite::transact(&launch.db, |tx| tx.run(&load, &[]).map(drop)).wait();
+    drop(stopped);
+    let error = error.unwrap_err();
+    assert_eq!(fate(&error), IN_DOUBT);
+    assert!(error.to_string().contains("earlier writes still wait"), "{error}");
+}
+
+#[test]
+fn a_load_waits_for_a_spill_that_outlasts_the_timeout() {
+    let troubles = Troubles { slow_appends: 75.into(), ..Troubles::default() };
+    let (mesh, disk) = (MemoryMesh::new(1), TroubledDisk(MemoryDisk::default(), troubles.into()));
+    let mut spills = SpillLimits::scaled_to(32 << 20);
+    (spills.sizes.least_segment, spills.sizes.most_segment) = (128 << 10, 128 << 10);
+    let options = Options { timeout: 40 * SLOW_APPEND, spills, ..Options::default() };
+    let volume = blocking::Volume::open(mesh.launch("v"), disk.clone(), mesh.link(), options);
+    let db = connect(volume.unwrap().pipelined());
+    db.execute_batch(&format!("CREATE TABLE t AS {}", large_rows(1600))).unwrap();
+    assert_eq!(disk.1.slow_appends.load(SeqCst), 0);
 }
 
 #[test]

@@ -18,14 +18,17 @@ impl LayerFiles {
         SegmentSums { used, unspilled, largest, ..self.room.sums }
     }
 
+    pub fn follow_the_syncs(&mut self, rule: &RoomRule, questions: (u64, u64)) {
+        self.room.follow_the_syncs(rule, self.pace.has_slow_syncs, questions);
+    }
+
     pub fn follow(&mut self, rule: &RoomRule, is_full: bool, store: &Store) {
-        self.room.follow_the_syncs(rule, self.pace.has_slow_syncs);
         self.room.follow(rule, is_full, store.frozen_bytes() as u64);
     }
 
     /// Whether a spill or a merge is under way or about to begin. One that has found the disk full makes no room.
     pub fn makes_room(&self, store: &Store) -> bool {
-        let will_spill = self.is_spilling && !self.spill_rests || self.spill_frees_room(store);
+        let will_spill = self.is_writing_a_spill() || self.spill_frees_room(store);
         let will_merge =
             store.runs().has_merge_work(u64::MAX) && !self.is_resting || !self.has_compacted;
         (will_spill || will_merge) && !self.room.is_losing_room() || !self.is_idle()
@@ -88,9 +91,12 @@ impl LayerFiles {
 
     /// Whether the launch's first write should go on waiting for a spill or a merge.
     pub fn is_catching_up(&self, store: &Store) -> bool {
-        let is_busy =
-            self.is_merging(store) || self.is_spilling && !self.spill_rests || !self.is_idle();
+        let is_busy = self.is_merging(store) || self.is_writing_a_spill() || !self.is_idle();
         is_busy && self.pace.is_patient(self.pace.first_write)
+    }
+
+    pub fn is_writing_a_spill(&self) -> bool {
+        self.is_spilling && !self.spill_rests
     }
 
     pub fn is_full(&self) -> bool {

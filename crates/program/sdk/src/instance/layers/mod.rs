@@ -340,7 +340,7 @@ impl LayerFiles {
     fn begin_merge(&mut self, keys: &Keys, acked: u64, store: &mut Store) {
         let is_tight = self.is_tight();
         if is_tight && !std::mem::replace(&mut self.has_compacted, true) {
-            store.compact();
+            store.compact(self.room.segment_sizes());
         }
         let has_room = match is_tight {
             true => self.listing.is_settled() && self.disk_is_idle(),

@@ -39,6 +39,9 @@ pub(super) struct DiskRoom {
     bytes_an_entry: u64,
     /// The size of the next segments, or 0 if they have their usual one.
     long_segment: u64,
+    /// The size that the reserve is to have room for, and which of the disk's answers will show that it has.
+    wanted_segment: u64,
+    deciding_answer: u64,
     /// The table spills at this size. This and the rest are the rule's last word.
     pub table_bytes: usize,
     capacity: u64,
@@ -63,6 +66,8 @@ impl DiskRoom {
             shares: RunShares::default(),
             bytes_an_entry: 0,
             long_segment: 0,
+            wanted_segment: 0,
+            deciding_answer: 0,
             table_bytes: limits.table_bytes,
             capacity: 0,
             lacks_reserve: false,
@@ -145,18 +150,28 @@ impl DiskRoom {
     }
 
     /// Each segment takes two or three syncs. So where those are slow, segments are about as large as if the volume
-    /// had filled its free room. Their size moves in steps, since the reserve follows it.
-    pub fn follow_the_syncs(&mut self, rule: &RoomRule, are_slow: bool) {
+    /// had filled its free room. Their size moves in steps, and grows only once the reserve has followed.
+    pub fn follow_the_syncs(
+        &mut self,
+        rule: &RoomRule,
+        are_slow: bool,
+        (asked, answered): (u64, u64),
+    ) {
         let (sizes, step) = (self.limits.sizes, self.limits.table_bytes as u64 / STEPS_A_TABLE);
         let free = rule.capacity.saturating_sub(rule.segments.map_or(0, |it| it.used));
         let bytes = (sizes.segment_for(free) / step.max(1)).min(MOST_STEPS) * step;
-        self.long_segment =
+        let wanted =
             if are_slow && bytes > sizes.segment_for(self.sums.stored) { bytes } else { 0 };
+        if wanted > std::mem::replace(&mut self.wanted_segment, wanted) {
+            self.deciding_answer = asked + 1;
+        }
+        let is_held = answered >= self.deciding_answer;
+        self.long_segment = if is_held { wanted } else { wanted.min(self.long_segment) };
     }
 
     /// The reserve holds the spill's and the merge's next long segment, and so meets a hidden quota before they do.
     pub fn for_long_segments(&self) -> u64 {
-        2 * self.long_segment
+        2 * self.wanted_segment
     }
 
     pub fn segment_sizes(&self) -> SegmentSizes {

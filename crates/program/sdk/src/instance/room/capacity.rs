@@ -121,6 +121,11 @@ impl DiskCapacity {
         self.answered < self.asked && self.unasked > MOST_UNANSWERED
     }
 
+    /// How many times the disk has been asked, and how many it has answered.
+    pub fn questions(&self) -> (u64, u64) {
+        (self.asked, self.answered)
+    }
+
     pub fn has_asked(&self) -> bool {
         self.asked > 0
     }
