@@ -281,6 +281,8 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
             None => (self.tell)(LogEvent::WantsCheckpoint),
             Some(writer) => {
                 writer.check_files(usize::MAX)?;
+                // A Btrfs can change its devices under a running node, which may then panic.
+                _ = home::claim(&self.dir, &self.keys.home());
                 self.due = Some(now + CHECK_PERIOD);
                 self.pause = FIRST_PAUSE;
             }
