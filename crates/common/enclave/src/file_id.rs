@@ -2,13 +2,12 @@
 
 use rustix::fs::{AtFlags, StatxFlags};
 use rustix::io::Errno;
-use serde::{Deserialize, Serialize};
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
 use std::path::{Path, PathBuf};
 
 /// Tells a file from any other that is later given its name.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct FileId {
     pub(crate) device: (u32, u32),
     inode: u64,

@@ -39,8 +39,6 @@ pub struct MountOrigin {
     mount: MountLine,
     /// Nothing tells which of them the container was given. There are none if only it has that file system.
     paths: Vec<MachinesPath>,
-    /// Where those paths start. An enclave may have been given another root.
-    root: FileId,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -59,10 +57,6 @@ pub(crate) struct MountSource {
     origin: MountOrigin,
     /// How much of the machine's table decides, until the next mount or unmount.
     lines: Mutex<usize>,
-}
-
-fn own_root() -> io::Result<FileId> {
-    Ok(look_up(CWD, Path::new("/"))?.0)
 }
 
 impl MountSource {
@@ -125,7 +119,7 @@ impl BoundDirectory {
                 top: top.into(),
             }
         };
-        Ok(MountOrigin { paths: tops.into_iter().map(note).collect(), mount, root: own_root()? })
+        Ok(MountOrigin { paths: tops.into_iter().map(note).collect(), mount })
     }
 
     /// Leaves out the mounts that cannot matter to it, of which a machine may have thousands.
@@ -145,7 +139,7 @@ impl BoundDirectory {
     /// If it is in place by so many `lines` of the machine's table, how many of them it took to tell.
     fn in_place_by(
         &self,
-        MountOrigin { mount, paths, root }: &MountOrigin,
+        MountOrigin { mount, paths }: &MountOrigin,
         [hosts, machines]: &[File; 2],
         lines: usize,
     ) -> io::Result<Option<usize>> {
@@ -164,7 +158,7 @@ impl BoundDirectory {
             let was_hidden = is_old && !Path::new(&it.top).starts_with(&end.point);
             if was_hidden || end.path_to(mount, &self.within).as_ref() == Some(&path) {
                 is_reached = true;
-            } else if self.finds_rival(*root, &path).unwrap_or(!is_old) {
+            } else if self.finds_rival(&table, &path).unwrap_or(!is_old) {
                 return Ok(None);
             }
         }
@@ -172,8 +166,10 @@ impl BoundDirectory {
     }
 
     /// Whether another directory is there, with anything in it. None if this process cannot tell.
-    fn finds_rival(&self, root: FileId, path: &Path) -> Option<bool> {
-        own_root().ok().filter(|own| *own == root)?;
+    fn finds_rival(&self, table: &MountTable, path: &Path) -> Option<bool> {
+        // An enclave may have been given other mounts than the machine's. No two namespaces share an id.
+        let own_root = statx(CWD, "/", AtFlags::empty(), StatxFlags::MNT_ID).ok()?.stx_mnt_id;
+        table.follow("/".as_ref()).filter(|(root, _)| root.id == own_root)?;
         match look_up(CWD, path) {
             Err(Errno::NOENT) => Some(false),
             Ok((found, _)) if found != self.id => Some(path.read_dir().ok()?.next().is_some()),

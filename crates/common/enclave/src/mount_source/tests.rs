@@ -10,14 +10,16 @@ const BIND: &str = "3 1 8:2 /v /srv/v\n";
 
 fn table(lines: &[&str]) -> File {
     let mut file = tempfile::tempfile().unwrap();
-    file.write_all(lines.concat().as_bytes()).unwrap();
+    // No real mount has such an id, so this process does not take the table for its own.
+    let unreal = |line: &&str| format!("900000{}", line.replacen(' ', " 900000", 1));
+    file.write_all(String::from_iter(lines.iter().map(unreal)).as_bytes()).unwrap();
     file
 }
 
 /// Of a directory that is `within` a container's mount of `8:2 /v`, which the machine really has at `real`.
 fn watch(within: &str, real: &Path, at_first: &[&str]) -> MountSource {
     let tables = [table(&["9 8 8:2 /v /data\n"]), table(at_first)];
-    let mount = MountLine::with_id(&tables[0], 9).unwrap().unwrap();
+    let mount = MountLine::with_id(&tables[0], 9_000_009).unwrap().unwrap();
     let dir = BoundDirectory { id: look_up(CWD, real).unwrap().0, mount, within: within.into() };
     let origin = dir.narrow(dir.origin(&tables).unwrap());
     MountSource { tables, dir, origin, lines: EVERY_LINE.into() }
@@ -25,9 +27,7 @@ fn watch(within: &str, real: &Path, at_first: &[&str]) -> MountSource {
 
 /// For a process that cannot follow the machine's paths.
 fn has_left(within: &str, at_first: &[&str], now: &[&str]) -> bool {
-    let mut watch = watch(within, "/".as_ref(), at_first);
-    watch.origin.root = look_up(CWD, "/proc".as_ref()).unwrap().0;
-    has_left_for(&watch, now)
+    has_left_for(&watch(within, "/".as_ref(), at_first), now)
 }
 
 fn has_left_for(watch: &MountSource, now: &[&str]) -> bool {
@@ -78,9 +78,10 @@ fn renaming_a_folder_above_a_mount_point_moves_the_directory() {
     let watch = watch("", "/".as_ref(), &[ROOT, "2 1 8:2 /v /srv/app/data\n", "3 1 8:3 / /mnt\n"]);
     assert!(!watch.has_moved().unwrap());
     assert_eq!(*watch.lines.lock().unwrap(), 2, "later mounts cost a write nothing");
-    let mut machines = &watch.tables[1];
-    machines.rewind().unwrap();
-    machines.write_all([ROOT, "2 1 8:2 /v /srv/old/data\n"].concat().as_bytes()).unwrap();
+    let (mut machines, mut renamed) =
+        (&watch.tables[1], table(&[ROOT, "2 1 8:2 /v /srv/old/data\n"]));
+    machines.rewind().and_then(|()| renamed.rewind()).unwrap();
+    io::copy(&mut renamed, &mut machines).unwrap();
     assert!(watch.has_moved().unwrap(), "the rename went unseen");
 }
 
@@ -108,6 +109,14 @@ fn what_can_be_seen_at_a_lost_path_decides_whether_it_is_a_rival() {
     let (moved, covered) =
         ([ROOT, POOL], [ROOT, POOL, &format!("3 1 8:3 / {}\n", folder.display())]);
     fs::rename(&path, folder.join("old")).unwrap();
+    assert!(has_left_for(&watch, &covered), "what a process with other mounts sees proves nothing");
+    let own_root = statx(CWD, "/", AtFlags::empty(), StatxFlags::MNT_ID).unwrap().stx_mnt_id;
+    let has_left_for = |watch: &MountSource, lines: &[&str]| {
+        let (mut made_up, mut own) = (table(lines), tempfile::tempfile().unwrap());
+        let text = made_up.rewind().and_then(|()| io::read_to_string(made_up)).unwrap();
+        own.write_all(text.replace("9000001 ", &format!("{own_root} ")).as_bytes()).unwrap();
+        watch.dir.has_left(&watch.origin, &[watch.tables[0].try_clone().unwrap(), own]).unwrap()
+    };
     assert!(!has_left_for(&watch, &moved) && !has_left_for(&watch, &covered));
     fs::create_dir(&path).unwrap();
     assert!(!has_left_for(&watch, &moved) && !has_left_for(&watch, &covered));
