@@ -45,6 +45,8 @@ A second reader found those restored tests stricter than before, but for two che
   and the boot then read a damaged file and ended with `corrupt`. A second reader asked for those last two conditions. It also asked why that boot's last look only listed the files before it refused, which nobody has followed up.
 - Seed 1420 said the same. That boot had seen damage at 2.2 s, which was healed. Its last look, at 2.94 s, was wholly sound. Its fence took until 3.88 s to land, and new damage came at 3.73 s.
   The judge held the old damage against it, and now counts only the last look. Damage that remains is still there at that look.
+- Seed 2990 of the spills said that a head needed a dead segment. An owner with one copy was healing damage when a recovery made it claim again, and it then listed segments that no ack had named.
+  The fix of Z43 does that on purpose, since only stores delete such segments and the owner has the last sound copy. The judge now lets that claim kill no file until the healing is acked.
 - `one_liar_cannot_lock_an_account_for_ever` took a stamp's counter to be the next one, but a pause now skips one. It waits for the counter that it has seen, which the second reader found as strict.
 
 ## A test that raced

@@ -4,7 +4,7 @@ use crate::fleet::ProgramId;
 use crate::world::{Checked, World};
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use tallyguard_layout::{FileCheck, Listed, LogScanner, Needs};
+use tallyguard_layout::{FileCheck, Listed, LogScanner, Needs, counter_of};
 use tallyguard_protocol::ids::{Digest, VolumeId};
 use tallyguard_sdk::{DiskOp, Ends, FileKind, FileName, News};
 
@@ -25,6 +25,8 @@ struct Writing {
     head: Option<Digest>,
     sources: Vec<FileName>,
     epoch: u64,
+    /// One that it has claimed while it healed damage, until it has a write acked in that.
+    healing_epoch: Option<u64>,
     readings: Readings,
     log: Option<LogScanner>,
     /// The checkpoint and the segments that it has begun.
@@ -47,7 +49,8 @@ impl World {
     }
 
     pub fn audit_news(&mut self, id: ProgramId, news: News) {
-        if let Err(why) = self.audit.inventories.take_news(id, news) {
+        let heals = self.is_healing_damage(id);
+        if let Err(why) = self.audit.inventories.take_news(id, news, heals) {
             self.violate(format!("program {id}: {why}"));
         }
     }
@@ -103,10 +106,16 @@ impl Inventories {
         Ok(())
     }
 
-    fn take_news(&mut self, id: ProgramId, news: News) -> Checked {
+    fn take_news(&mut self, id: ProgramId, news: News, heals: bool) -> Checked {
         let writing = self.writers.entry(id).or_default();
         let needs = match news {
+            // With one copy no store deletes what a claim makes dead, and the last sound copy may rest on that.
+            News::Claimed { epoch } if heals && writing.epoch > 0 => {
+                writing.healing_epoch = Some(epoch);
+                return Ok(());
+            }
             News::Claimed { epoch } => {
+                writing.healing_epoch = None;
                 let state = writing.head.and_then(|head| self.states.get(&head));
                 let (needs, readings) = state.cloned().unwrap_or_default();
                 writing.epoch = epoch;
@@ -122,7 +131,11 @@ impl Inventories {
                 writing.readings = readings;
                 needs
             }
-            News::Acked(digest) => self.states[&digest].0.clone(),
+            News::Acked(digest) => {
+                let begun = writing.healing_epoch.take_if(|epoch| counter_of(digest) > *epoch);
+                writing.epoch = begun.unwrap_or(writing.epoch);
+                self.states[&digest].0.clone()
+            }
             News::StandsBy { .. }
             | News::Challenges(_)
             | News::WritesWait(_)

@@ -122,6 +122,13 @@ impl World {
         });
     }
 
+    /// A renewal heals too, with no damage.
+    pub fn is_healing_damage(&self, id: ProgramId) -> bool {
+        let program = &self.programs[id];
+        !program.damage.reported.is_empty()
+            && program.core.as_ref().is_some_and(|it| it.is_healing())
+    }
+
     pub fn close_program(&mut self, id: ProgramId) {
         let watch = &mut self.programs[id].damage;
         watch.before_close.get_or_insert_with(|| watch.flawed.clone());

@@ -237,15 +237,16 @@ fn a_spare_whose_disk_has_a_fault_declines_one_call_and_obeys_the_next() {
 #[test]
 fn a_store_with_no_room_for_the_next_checkpoint_is_not_counted() {
     const MIB: u64 = 1 << 20;
-    for has_owner in [true, false] {
+    // A volume needs a whole log or twice its files, beside 8 MiB for the store.
+    for (has_owner, size, needed) in [(true, 3, 16), (false, 3, 16), (true, 5, 18)] {
         let mut world = World::new(3, 0);
         let mut owner = world.filled();
-        world.rewrite(&mut owner, 3 << 20);
+        world.rewrite(&mut owner, size << 20);
         if !has_owner {
             world.end(owner);
         }
-        for (free, lacks) in [(15 * MIB, Some(Shortfall::Unusable)), (17 * MIB, None)] {
-            world.fleet.shelf(0).set_free(free);
+        for (free, lacks) in [(needed - 1, Some(Shortfall::Unusable)), (needed + 1, None)] {
+            world.fleet.shelf(0).set_free(free * MIB);
             world.wait(SECOND);
             assert_eq!(world.count(0), lacks, "{has_owner}");
             let StoreCensus { fault, unfit, .. } = census(&world, 0);
