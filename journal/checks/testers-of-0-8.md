@@ -11,9 +11,12 @@ Every tester was a model that had written none of what it tested, and showed eac
 | Fifth | 6 | Takeovers, spares, mending, links, names, and the next fixes of losses and of the mount | 18: Z800 to Z805, Z810 to Z813, Z820 to Z823, Z830, Z831, Z840, Z870 | 10 |
 | Sixth | 2 | The fixes of those | 7: Z880 to Z883, Z885 to Z887 | 4 |
 | Seventh | 2 | The fixes of Z883 and of containers' mounts | 6: Z890 to Z895 | 3 |
+| Eighth | 3 | The core, the clients and the tools, after all of those | 18: Z910 to Z915, Z920 to Z924, Z930 to Z936 | 2 |
+| Ninth | 6 | The fixes of those and of the older known issues | 24: Z1020 to Z1024, Z1030 to Z1032, Z1040 to Z1042, Z1050 to Z1052, Z1070 to Z1073, Z1080 to Z1085 | 15 |
+| Tenth | 3 | The fixes of those | 8: Z1130, Z1131, Z1140 to Z1142, Z1150 to Z1152 | 4 |
 
 The rest of the later finds were old bugs by another route. The third and fourth sets had 5 to 15 minutes each, on a crowded machine, so their lower counts prove little.
-Two fixes were undone, since they brought worse than they mended: the first ones of Z380 and Z427.
+Three fixes were undone, since they brought worse than they mended: the first ones of Z380 and Z427, and that of Z914.
 
 ## The second reading of changed tests
 
@@ -33,6 +36,11 @@ Each tester of a fix also read the existing tests that it had changed. All were 
 | `a_lost_hosts_programs_move_with_no_call_skipped_and_its_empty_disk_is_mended` | On six hosts, a spare could satisfy `mend_s`. It was as strict on three. | It is unchanged, since the benchmark's report names no holder and its run need not wait for the home. `a_home_that_returns_with_an_empty_disk_is_mended_although_its_spare_stands_in` asserts that on six real stores. |
 | `an_owner_that_reaches_most_stores_but_holders_in_one_zone_is_replaced` | Its owner became idle, its busy twin takes either outcome, and its planted bug moved to another test. | `that_busy_owner_is_replaced_if_its_spares_have_no_room` needs a refusal for room and one takeover within 5 s. In 100 seeds, that takeover also came where the spares had room. No seed of it catches `BeatsWithoutTwoZones`, which stays with `an_owner_that_reaches_only_its_own_store_does_not_keep_that_from_a_standby`. |
 | `a_running_program_follows_a_store_to_its_new_address` | One of two calls of 4 s had to succeed, and then any call within two minutes. | The first call must succeed, with a timeout of 60 s. The old bound cannot return, since a dial of the silent address takes 10 s. |
+| `a_close_waits_for_the_reads_in_flight` | It watches for an early close for 2 s, where it watched for 25. | It is unchanged. |
+| The test of a rebuild under a quota | Its disk shows the quota once it has a reserve, which is easier, but is how Btrfs behaves. | It is unchanged. |
+| `a_commit_that_was_sent_fails_only_in_doubt` | It lost its trigger, and asserted success. | It is back, with planted failures. |
+| `a_store_with_no_room_for_the_next_checkpoint_is_not_counted` | It no longer showed that a volume's own size counts. | It has a larger volume too. |
+| The model of names' requests | No planted bug trips `RETRY_REFUSED`, which is off in every run that starts at an older level. | It is unchanged. |
 | The recorded check's episode `spare` | Nothing, but with a zone off it waited for copies in three zones, which could never pass. | It then waits until three stores hold each volume, and none has lost receipts. |
 
 A second reader found those restored tests stricter than before, but for two checks that stay looser than in 0.7, since a spare may now be called early.
@@ -45,6 +53,7 @@ A second reader found those restored tests stricter than before, but for two che
   and the boot then read a damaged file and ended with `corrupt`. A second reader asked for those last two conditions. It also asked why that boot's last look only listed the files before it refused, which nobody has followed up.
 - Seed 1420 said the same. That boot had seen damage at 2.2 s, which was healed. Its last look, at 2.94 s, was wholly sound. Its fence took until 3.88 s to land, and new damage came at 3.73 s.
   The judge held the old damage against it, and now counts only the last look. Damage that remains is still there at that look.
+  A second reader found that right, but for one gap that stays: a listing while the fence is in flight also begins a new look.
 - Seed 2990 of the spills said that a head needed a dead segment. An owner with one copy was healing damage when a recovery made it claim again, and it then listed segments that no ack had named.
   The fix of Z43 does that on purpose, since only stores delete such segments and the owner has the last sound copy. The judge now lets that claim kill no file until the healing is acked.
 - `one_liar_cannot_lock_an_account_for_ever` took a stamp's counter to be the next one, but a pause now skips one. It waits for the counter that it has seen, which the second reader found as strict.
