@@ -33,7 +33,8 @@ them ([Z1021](bugs/Z1021-a-pulse-makes-reads-wait-for-the-cells-disks.md), [Z102
 
 **Whatever keeps an owner from showing life must be renewed, or it lapses.** A store's answer spares it pulses for one round of a second
 ([Z1020](bugs/Z1020-a-flapping-link-deposes-an-idle-owner.md), [Z1023](bugs/Z1023-a-hung-tunnel-deposes-an-idle-owner.md)). The word that the mesh is silent
-stops its beats for 750 ms at most ([Z1024](bugs/Z1024-a-transaction-that-begins-in-an-outage-loses-the-volume.md)).
+lapses after 750 ms ([Z1024](bugs/Z1024-a-transaction-that-begins-in-an-outage-loses-the-volume.md)). If the volume then repeats it, it stands until the mesh
+answers ([Z1130](bugs/Z1130-a-busy-owner-cut-off-from-its-cell-keeps-its-standby-out.md)).
 
 | Weighed | Why it was left |
 |---|---|
@@ -70,7 +71,8 @@ Only the last was built. The others were read through.
 
 ## What is left
 
-An owner sends no pulse inside a transaction, since the pulse needs the volume's lock.
+An owner sends no pulse inside a transaction, since the pulse needs the volume's lock. Nor can it hear there that the mesh is back
+([Z1160](bugs/Z1160-a-second-transaction-in-an-outage-loses-the-volume.md)).
 
 ## The tests
 

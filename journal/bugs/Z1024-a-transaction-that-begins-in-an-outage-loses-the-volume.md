@@ -8,7 +8,8 @@ Found by: a tester of [pulses](../pulses.md)
 
 **Cause.** The unanswered reading marked the mesh as silent, which stops the beats. Only the volume could clear that mark, and the transaction held it.
 
-**Fix.** The volume repeats that word at each of its ticks, and it lapses at the third beat after the last.
+**Fix.** The volume repeats that word at each of its ticks, and it lapses at the third beat after the last. It does so only once in each silence
+([Z1130](Z1130-a-busy-owner-cut-off-from-its-cell-keeps-its-standby-out.md)).
 
 **Test.** `an_owner_beats_in_a_transaction_that_began_while_the_mesh_was_silent`, in the simulator.
 

@@ -21,6 +21,8 @@ pub(super) struct OwnerPresence {
     pub epoch: u64,
     /// For this many more ticks, the mesh counts as silent.
     silence_ticks: u8,
+    /// One silence lapses only once, or transactions in a row would hide it for good.
+    silence_has_lapsed: bool,
     pub stand_ins: SpareCalls,
     pub silences: LinkSilences,
     pub rounds: PingRounds,
@@ -36,6 +38,7 @@ impl OwnerPresence {
         Self {
             epoch,
             silence_ticks: 0,
+            silence_has_lapsed: false,
             stand_ins: SpareCalls::new(),
             silences: LinkSilences::default(),
             rounds: PingRounds::new(links),
@@ -50,6 +53,7 @@ impl OwnerPresence {
     }
 
     pub fn note_silence(&mut self, is_silent: bool, links: &mut GroupLinks) {
+        self.silence_has_lapsed &= is_silent;
         let ticks = if is_silent { SILENCE_TICKS } else { 0 };
         if (std::mem::replace(&mut self.silence_ticks, ticks) > 0) != is_silent {
             self.beat(links);
@@ -87,7 +91,10 @@ impl OwnerPresence {
     }
 
     pub fn tick(&mut self, links: &mut GroupLinks) {
-        self.silence_ticks = self.silence_ticks.saturating_sub(1);
+        if self.silence_ticks > 0 && !self.silence_has_lapsed {
+            self.silence_ticks -= 1;
+            self.silence_has_lapsed = self.silence_ticks == 0;
+        }
         self.beat(links);
         self.rounds.tick(links);
         self.ticks_since_defence = self.ticks_since_defence.saturating_add(1);

@@ -54,6 +54,16 @@ impl CopiesWorld {
         }
     }
 
+    /// Whether it beats at each tick of a second in which the instance stands still.
+    fn beats_in_a_transaction(&mut self, owner: usize) -> [bool; 4] {
+        let copies = &mut self.cores(owner).copies;
+        [(); 4].map(|()| {
+            copies.tick();
+            let sent = Vec::from_iter(std::iter::from_fn(|| copies.next_output()));
+            sent.iter().any(|it| matches!(it, CopiesOutput::Send(_, ToStore::Beat { .. })))
+        })
+    }
+
     fn await_pulses(&mut self, count: u64) -> Checked {
         let (before, time) = (self.mesh.record.counter, ms(3000 + 800 * count));
         self.run_until("pulses", time, |it| it.mesh.record.counter >= before + count)
@@ -245,17 +255,48 @@ fn an_owner_beats_in_a_transaction_that_began_while_the_mesh_was_silent() {
         world.mesh.down_until = FOR_GOOD;
         // For longer than a small count of ticks could last.
         world.run_for(ms(50_000))?;
-        // The instance stands still, as it does in a transaction.
-        let copies = &mut world.cores(owner).copies;
-        let beats = [(); 4].map(|()| {
-            copies.tick();
-            let sent = Vec::from_iter(std::iter::from_fn(|| copies.next_output()));
-            sent.iter().any(|it| matches!(it, CopiesOutput::Send(_, ToStore::Beat { .. })))
-        });
-        match beats {
+        match world.beats_in_a_transaction(owner) {
             [false, _, true, true] => Ok(()),
-            _ => Err(format!("its beats were {beats:?}")),
+            beats => Err(format!("its beats were {beats:?}")),
         }
+    });
+}
+
+#[test]
+fn transactions_in_a_row_do_not_hide_that_the_mesh_is_silent() {
+    holds_on_six(&[], "", |world| {
+        let owner = world.write_alone(world.homes()[0])?;
+        // The mesh's answer must start the count afresh.
+        for outage in 0..2 {
+            world.mesh.down_until = FOR_GOOD;
+            world.run_for(ms(25_000))?;
+            let beats = [(); 4].map(|()| {
+                world.drive(owner, |it| it.instance.tick());
+                world.beats_in_a_transaction(owner).contains(&true)
+            });
+            if beats != [true, false, false, false] {
+                return Err(format!("in outage {outage}, it beat in these bodies: {beats:?}"));
+            }
+            world.mesh.down_until = world.now;
+            world.run_for(ms(5000))?;
+        }
+        Ok(())
+    });
+}
+
+/// Expected to fail: only the volume can hear that the mesh is back, and the transaction holds it.
+#[test]
+#[should_panic = "it did not beat"]
+fn known_issue_an_owner_beats_once_the_mesh_is_back_in_its_second_transaction() {
+    holds_on_six(&[], "", |world| {
+        let owner = world.write_alone(world.homes()[0])?;
+        world.mesh.down_until = FOR_GOOD;
+        world.run_for(ms(25_000))?;
+        world.beats_in_a_transaction(owner);
+        world.drive(owner, |it| it.instance.tick());
+        world.mesh.down_until = world.now;
+        let has_beaten = (0..5).any(|_| world.beats_in_a_transaction(owner).contains(&true));
+        if has_beaten { Ok(()) } else { Err("it did not beat".into()) }
     });
 }
 
