@@ -61,21 +61,43 @@ fn limit_a_restored_move_lacks_the_writes_since_it() {
     assert_eq!(mesh.volume().get("key").as_deref(), Some("value"));
 }
 
-/// Its logs may be older than the arrival of a volume, which had raised it to the other cell's generation.
-#[test]
-fn a_successor_has_a_generation_that_no_other_cell_can_have_passed_on() {
-    let mesh = two_cells();
+/// Recovers the first cell, and after `meanwhile` plans the other's recovery.
+fn generation_after_another_cells_recovery(mesh: &Local, meanwhile: impl FnOnce()) -> u64 {
     mesh.cut_power();
     mesh.plan().ok();
     mesh.sign_and_apply();
 
     let charter = Box::new(mesh.local.dir().cells()[1].charter().unwrap());
+    meanwhile();
     let others = &mesh.local.nodes()[3..];
     others.iter().for_each(|node| freeze(node.pid().unwrap()));
     others.iter().for_each(|node| node.kill());
     others.iter().for_each(|node| node.start_to(FirstLaunch::Recover(charter.clone())).unwrap());
     let plan = mesh.operator(&format!("recover --cell {OTHER} plan --json")).ok();
-    assert_eq!(plan.json()["generation"], 2);
+    plan.json()["generation"].as_u64().unwrap()
+}
+
+/// Its logs may be older than the arrival of a volume, which had raised it to the other cell's generation.
+#[test]
+fn a_successor_has_a_generation_that_no_other_cell_can_have_passed_on() {
+    assert_eq!(generation_after_another_cells_recovery(&two_cells(), || {}), 2);
+}
+
+#[test]
+fn a_given_up_cells_generation_is_not_used_again() {
+    let mesh = two_cells();
+    let give_up = || {
+        mesh.cut_power();
+        mesh.operator("cell give-up --cell main --lost --yes").ok();
+    };
+    assert_eq!(generation_after_another_cells_recovery(&mesh, give_up), 2);
+}
+
+#[test]
+fn the_generation_of_a_damaged_charter_is_not_used_again() {
+    let mesh = two_cells();
+    let damage = || std::fs::write(mesh.cell().charter_path(), "damaged").unwrap();
+    assert_eq!(generation_after_another_cells_recovery(&mesh, damage), 2);
 }
 
 #[test]

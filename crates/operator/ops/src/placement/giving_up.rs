@@ -10,6 +10,7 @@ use crate::cell::{Cell, RULES};
 use crate::files::document::{
     Document, create_dir, exists, list, read_text, replace_file, sync_dir,
 };
+use crate::records::gone::SET_ASIDE;
 use crate::records::mesh_dir::CONFIG;
 use crate::records::names::Names;
 use crate::records::{floor_records, gone};
@@ -27,9 +28,6 @@ use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::ids::{MachineTag, Route, VolumeId};
 use tallyguard_protocol::manifest::SignedManifest;
 use toml_edit::{DocumentMut, Item, Value};
-
-/// The folder in the cell's directory for the documents that no tool may use any more.
-const SET_ASIDE: &str = "given-up";
 
 /// A volume that has been neither booted nor written since it left. If its program runs, that may not
 /// know of the move.

@@ -8,6 +8,8 @@ use std::path::{Path, PathBuf};
 use tallyguard_protocol::ids::{Lineage, Route};
 
 const GONE: &str = "gone-";
+/// The folder in a given-up cell's directory for its documents. Only their generations still count.
+pub(crate) const SET_ASIDE: &str = "given-up";
 
 /// The operator makes this file to say that the cell of that lineage will never serve again.
 pub(crate) fn gone_path(mesh: &MeshDir, lineage: Lineage) -> PathBuf {

@@ -100,6 +100,14 @@ impl MeshDir {
         self.config.cells.iter().map(cell).collect()
     }
 
+    /// As [`cells_on_file`], but it passes over a folder whose name no cell can have.
+    pub(crate) fn cell_folders(&self) -> Result<impl Iterator<Item = Cell>> {
+        Ok(list(&self.path.join(CELLS))?.into_iter().filter_map(|dir| {
+            let name = dir.file_name()?.to_str()?.parse().ok()?;
+            Some(Cell::new(&self.path, &self.authority, &CellConfig { name, seats: Vec::new() }))
+        }))
+    }
+
     /// The cell of that name, or the only one.
     pub fn cell(&self, name: Option<&str>) -> Result<Cell> {
         let mut cells = self.cells();

@@ -6,6 +6,7 @@ pub mod exported;
 pub(crate) mod floor_advice;
 pub(crate) mod floor_notes;
 pub mod floor_records;
+pub(crate) mod generations;
 pub(crate) mod gone;
 pub(crate) mod known_cells;
 pub mod machines;

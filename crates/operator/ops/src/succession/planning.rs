@@ -4,7 +4,7 @@ use crate::asking::{gateway_word, latest};
 use crate::cell::Cell;
 use crate::files::document::Document;
 use crate::policy::zones;
-use crate::records::{directory, floor_records};
+use crate::records::{directory, floor_records, generations};
 use crate::succession::founding::enrolled_seat;
 use crate::succession::offers::{fetch_logs, offers_of, present_offers};
 use crate::succession::saved_plan::{
@@ -226,13 +226,11 @@ pub fn options(
     waiver: bool,
 ) -> Result<PlanOptions> {
     let seats = cell.seats.iter().map(|seat| enrolled_seat(mesh, seat)).collect::<Result<_>>()?;
-    // Another cell's missing or damaged charter must not keep this one closed.
-    let charters = mesh.cells().into_iter().filter_map(|it| it.verified_charter().ok());
     Ok(PlanOptions {
         seats,
         without: without.iter().copied().collect(),
         waiver,
-        generation_in_the_mesh: charters.map(|it| it.generation()).fold(0, u16::max),
+        generation_in_the_mesh: generations::highest_ever(mesh)?,
         ..PlanOptions::default()
     })
 }

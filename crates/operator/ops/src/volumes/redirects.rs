@@ -3,7 +3,6 @@
 use crate::asking::whereabouts::SignedRows;
 use crate::cell::Cell;
 use crate::error::unreadable;
-use crate::files::config::CellConfig;
 use crate::files::document::{exists, list, replace_file};
 use crate::records::gone;
 use crate::records::mesh_dir::CELLS;
@@ -65,21 +64,14 @@ impl Redirects {
 
 /// What the directory still has of the cell on `route`, which the config need not list.
 pub(crate) fn former_cell(mesh: &MeshDir, route: Route) -> Result<Option<Cell>> {
-    let mut cells = cells_on_file(mesh)?;
+    let mut cells = mesh.cell_folders()?;
     Ok(cells.find(|cell| cell.rules().is_ok_and(|rules| rules.lineage().route() == route)))
-}
-
-fn cells_on_file(mesh: &MeshDir) -> Result<impl Iterator<Item = Cell>> {
-    Ok(list(&mesh.path.join(CELLS))?.into_iter().filter_map(|dir| {
-        let name = dir.file_name()?.to_str()?.parse().ok()?;
-        Some(Cell::new(&mesh.path, &mesh.authority, &CellConfig { name, seats: Vec::new() }))
-    }))
 }
 
 /// The volumes that given-up cells have signed as destroyed. A file that cannot be believed only frees nothing.
 pub(crate) fn tombstones(mesh: &MeshDir) -> Result<BTreeSet<VolumeId>> {
     // A host still has such a cell's charter, since an export is copied over the last one.
-    let cells = cells_on_file(mesh)?;
+    let cells = mesh.cell_folders()?;
     let saved = Vec::from_iter(cells.filter_map(|cell| Redirects::load_if_there(&cell).ok()?));
     let rows = saved.iter().flat_map(|it| it.rows.rows());
     Ok(rows.filter(|it| it.1 == Whereabouts::Destroyed).map(|it| it.0).collect())
