@@ -2,7 +2,8 @@
 //!
 //! A page is a range of names, and all pages are fixed when the listing begins. An offset says which page a name is
 //! in, and its hash, by which the page is ordered. So an offset keeps its meaning whatever is added or removed, no
-//! run of new names can stay ahead of the reader, and only one page need be in memory.
+//! run of new names can stay ahead of the reader, and only one page need be in memory. A listing that begins again
+//! keeps its pages, since a `seekdir` to the start looks like a `rewinddir`, and must leave other offsets good.
 
 use crate::calls::FileSystem;
 use crate::change::FileResult;
@@ -44,10 +45,10 @@ impl Listing {
         Self { directory, ends, first_names, held }
     }
 
-    /// Some of the names after `offset`, and none only at the end. The offset 0 begins afresh.
+    /// Some of the names after `offset`, and none only at the end. The offset 0 begins again.
     pub fn after(&mut self, files: &FileSystem, mut offset: u64) -> FileResult<&[PlacedName]> {
         if offset == 0 || self.ends.is_empty() {
-            *self = Self::begin(files, self.directory)?;
+            *self = self.begin(files)?;
         }
         while page_of(offset) < self.ends.len() {
             if !self.held.offsets.contains(&offset) {
@@ -63,22 +64,34 @@ impl Listing {
     }
 
     /// The kernel lets nothing change a directory during one read of it, so this ends.
-    fn begin(files: &FileSystem, directory: InodeNumber) -> FileResult<Self> {
-        let (mut listing, mut first_page) = (Self::of(directory), Vec::new());
-        walk(files, directory, EVERY_NAME, |names| {
-            listing.ends.push(names.last().map_or(Vec::new(), |it| it.name.clone()));
-            if listing.ends.len() == 1 {
-                first_page = names;
+    fn begin(&self, files: &FileSystem) -> FileResult<Self> {
+        let mut listing = Self { ends: self.ends.clone(), ..Self::of(self.directory) };
+        // Only the last page may reach further, which moves no name to another page.
+        let old_end = listing.ends.pop().unwrap_or_default();
+        let end_of = |names: &[ListedName]| names.last().map_or(Vec::new(), |it| it.name.clone());
+        let (mut first, mut has_more) = (None, false);
+        walk(files, self.directory, EVERY_NAME, |names| {
+            listing.ends.extend(Some(end_of(&names)).filter(|end| *end >= old_end));
+            if first.is_none() {
+                first = Some(names);
             } else {
+                has_more = true;
                 names.iter().for_each(|it| listing.first_names.add(it));
             }
         })?;
-        // A lone page is held for good, and needs no filter.
-        if listing.ends.len() > 1 {
-            first_page.iter().for_each(|it| listing.first_names.add(it));
+        if listing.ends.len() < self.ends.len() {
+            listing.ends.push(old_end);
         }
-        let names = first_page.into_iter().map(|it| (rank(&it), it)).collect();
-        listing.held = listing.place(files, PagePart { offsets: 0..start_of(1), names })?;
+        let first = first.unwrap_or_default();
+        // A lone page that fits is held for good, and needs no filter.
+        let is_lone = listing.ends.len() == 1 && !has_more;
+        if !is_lone {
+            first.iter().for_each(|it| listing.first_names.add(it));
+        }
+        if is_lone || listing.ends[0] == end_of(&first) {
+            let names = first.into_iter().map(|it| (rank(&it), it)).collect();
+            listing.held = listing.place(files, PagePart { offsets: 0..start_of(1), names })?;
+        }
         Ok(listing)
     }
 

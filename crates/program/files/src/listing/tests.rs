@@ -146,3 +146,41 @@ fn a_listing_goes_back_to_its_first_page_beside_a_writer() {
     }
     reader.join().unwrap();
 }
+
+/// The kernel sends a `seekdir` to the start just as it sends a `rewinddir`.
+#[test]
+fn an_offset_keeps_its_place_though_the_listing_goes_back_to_its_start() {
+    let ((files, _), mut listing) = (large_directory(), Listing::of(ROOT));
+    let read = read_from(&mut listing, &files, 0);
+    let (passed, rest) = read.split_at(1000);
+    passed[2..102].iter().for_each(|(_, name)| files.remove_file((ROOT, name)).unwrap());
+    make(&files, b"0-new");
+    listing.after(&files, 0).unwrap();
+    assert!(read_from(&mut listing, &files, passed[999].0) == rest, "the mark has shifted");
+}
+
+#[test]
+fn a_listing_that_begins_again_gives_the_names_of_that_moment() {
+    let ((files, old), mut listing) = (large_directory(), Listing::of(ROOT));
+    let mut names = BTreeSet::<Vec<u8>>::new();
+    old.iter().for_each(|it| files.remove_file((ROOT, it)).unwrap());
+    // It grows within a lone page, before it and after it, and then shrinks to nothing.
+    for (stem, count) in
+        [("m", 0), ("m", 3), ("a", 3000), ("z", 1500), ("zz", 1), ("", 0), ("b", 2)]
+    {
+        if count == 0 {
+            std::mem::take(&mut names).iter().for_each(|it| files.remove_file((ROOT, it)).unwrap());
+        }
+        for name in (0..count).map(|it| format!("{stem}{it}").into_bytes()) {
+            make(&files, &name);
+            names.insert(name);
+        }
+        let (mut offset, mut read) = (0, Vec::new());
+        while let part @ [.., (next, _)] = listing.after(&files, offset).unwrap() {
+            read.extend(part.iter().map(|it| it.1.name.clone()));
+            offset = *next;
+        }
+        read.sort();
+        assert!(read[2..].iter().eq(&names), "after {count} of {stem:?}");
+    }
+}
