@@ -1,6 +1,6 @@
 # An offline directory never learns of a move that it signed
 
-Status: fixed
+Status: partly fixed; the rest is open as [Z1142](Z1142-a-merge-misorders-moves-of-an-earlier-release.md)
 Found by: a tester of the operator's tools
 
 **How it showed.** A move was signed in an offline copy of the mesh directory, and submitted from another, which was merged back with `--trust`.
@@ -26,7 +26,7 @@ Between two that have both moved, either may be the later, since a volume can go
 shuts out the tools of release 0.4, which alone create volumes until the cells are tagged.
 
 **Fix of the later moves.** Until then the times are in `volumes/move-times.json`, each with the two cells that it describes. A merge orders two moves only if both times still match their entries,
-so a move by an earlier release's tool is never undone, as it was in X296. Such a move is still only named. The tests are `an_untagged_offline_directory_learns_of_a_second_move` and
+so a move by an earlier release's tool is usually only named, and not undone as in X296. It can still be undone if it repeats the move whose time was noted, and the move after it is left out (Z1142). The tests are `an_untagged_offline_directory_learns_of_a_second_move` and
 `with_no_tags_a_merge_takes_a_later_move_and_undoes_none_of_an_earlier_release`.
 
 **Cost.** In an untagged mesh, each command that moves volumes rewrites that file, at about 200 bytes for each volume that has moved.

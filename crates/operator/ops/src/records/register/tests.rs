@@ -87,31 +87,61 @@ fn a_tagged_name_meets_its_twins_and_reads_no_shard_of_plain_names() {
 fn with_no_tags_a_merge_takes_a_later_move_and_undoes_none_of_an_earlier_release() {
     let [own, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let (own, other) = (own.path(), other.path());
-    let change = |dir: &Path, how: &dyn Fn(&mut Register)| {
-        let mut register = open(dir);
-        how(&mut register);
-        register.0.save().unwrap();
-    };
-    let send = |dir, from, kept_by| {
-        let entry = RegisterEntry::new(Home { born_in: OLD, kept_by });
-        let entry = RegisterEntry { came_from: Some(from), ..entry };
-        change(dir, &|it| it.set("v", entry.clone()).unwrap());
-    };
-    let merge = |dir, from| {
-        change(dir, &|it| _ = it.unite(&open(from), |own, _| own.copies).unwrap());
-        open(dir).get("v").unwrap().unwrap().home.kept_by
-    };
     [own, other].into_iter().for_each(|dir| Register::create(dir).unwrap());
     place(own, "v");
     for (from, to) in [(OLD, NEW), (NEW, OLD), (OLD, NEW)] {
-        send(own, from, to);
+        send(own, from, to, false);
         assert_eq!([merge(own, other), merge(other, own)], [to; 2]);
     }
     assert_eq!(open(own).get("v").unwrap().unwrap().moved_at, None, "release 0.4 can read it");
 
-    let times = own.join("volumes/move-times.json");
-    let untouched = fs::read(&times).unwrap();
-    send(own, NEW, OLD);
-    fs::write(&times, untouched).unwrap();
+    send(own, NEW, OLD, true);
     assert_eq!(merge(own, other), OLD);
+}
+
+/// Moves the volume `v`. An earlier release leaves the times of moves as they were.
+fn send(dir: &Path, from: Lineage, kept_by: Lineage, by_earlier_release: bool) {
+    let times = dir.join("volumes/move-times.json");
+    let (untouched, mut register) = (fs::read(&times), open(dir));
+    let entry = RegisterEntry::new(Home { born_in: OLD, kept_by });
+    register.set("v", RegisterEntry { came_from: Some(from), ..entry }).unwrap();
+    register.0.save().unwrap();
+    if by_earlier_release {
+        untouched.map_or_else(|_| fs::remove_file(&times), |it| fs::write(&times, it)).unwrap();
+    }
+}
+
+/// The cell that keeps `v` after the merge.
+fn merge(dir: &Path, from: &Path) -> Lineage {
+    let mut register = open(dir);
+    register.unite(&open(from), |own, _| own.copies).unwrap();
+    register.0.save().unwrap();
+    open(dir).get("v").unwrap().unwrap().home.kept_by
+}
+
+/// Two directories that agree that `v` has moved to `NEW`.
+fn moved_once(by_earlier_release: bool) -> [tempfile::TempDir; 2] {
+    let [own, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    [&own, &other].into_iter().for_each(|dir| Register::create(dir.path()).unwrap());
+    place(own.path(), "v");
+    send(own.path(), OLD, NEW, by_earlier_release);
+    assert_eq!(merge(other.path(), own.path()), NEW);
+    [own, other]
+}
+
+#[test]
+#[should_panic = "the later move was left out"]
+fn known_issue_a_merge_takes_a_move_that_follows_one_of_an_earlier_release() {
+    let [own, other] = moved_once(true);
+    send(other.path(), NEW, OLD, false);
+    assert_eq!(merge(own.path(), other.path()), OLD, "the later move was left out");
+}
+
+#[test]
+#[should_panic = "the latest move was undone"]
+fn known_issue_a_merge_keeps_a_move_that_an_earlier_release_repeated() {
+    let [own, other] = moved_once(false);
+    send(other.path(), NEW, OLD, false);
+    send(own.path(), OLD, NEW, true);
+    assert_eq!(merge(own.path(), other.path()), NEW, "the latest move was undone");
 }
