@@ -300,6 +300,27 @@ fn known_issue_an_owner_beats_once_the_mesh_is_back_in_its_second_transaction() 
     });
 }
 
+/// Expected to fail: a trial runs on while the cell is down, and no pulse can land then.
+#[test]
+#[should_panic = "a standby deposed a well owner"]
+fn known_issue_an_outage_of_the_cell_deposes_no_owner_that_pulses() {
+    holds_on_six(&[], "", |world| {
+        let (owner, stores) = world.idle_beside_a_stand_in()?;
+        let host = world.programs[owner].host;
+        stores.into_iter().for_each(|it| world.cut(host, it, FOR_GOOD));
+        world.run_for(ms(9000))?;
+        for _ in 0..10 {
+            world.mesh.down_until = world.now + ms(3500) + world.rng.up_to(ms(1000));
+            let time = ms(8000) + world.rng.up_to(ms(3000));
+            world.run_for(time)?;
+            if world.owner() != Some(owner) {
+                return Err(DEPOSED.into());
+            }
+        }
+        Ok(())
+    });
+}
+
 /// Its links to the homes are sound, and their disks take nothing.
 #[test]
 fn an_owner_whose_write_is_stuck_sends_no_pulse() {
