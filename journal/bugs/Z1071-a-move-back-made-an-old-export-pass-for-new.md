@@ -1,6 +1,6 @@
 # A move back made an old export pass for a new one
 
-Status: fixed
+Status: open for a volume that moved below level 8, and for an unmerged mesh directory. The rest is fixed.
 Found by: a tester of the core, who read where moves and recoveries meet
 
 **How it showed.** It is [Z594](Z594-hosts-that-missed-a-drain-vouch-for-the-old-state.md) in a second cell. After that cell's recovery the volume was moved back, and two zones' hosts returned with old exports. The old manifest booted, and a deleted key was back. Release 0.7 has it too.
@@ -21,4 +21,11 @@ A cell now states that number beside its revocations, and a host's briefing has 
 `two_zones_vouch_for_a_volume_that_may_have_left_a_later_recovery_only_once_that_is_ruled_out`.
 
 **Cost.** Up to three bytes in the answer about revocations. It matters only to a moved volume with no owner, while a store of its group is away. Its boot may then wait about a second more.
-It waits for that store if the cell is below level 8, or if the most recently recovered cell has been given up since. A volume that left a recovered cell before its new cell reached level 8 raised no number, and is not covered.
+It waits for that store if the cell is below level 8, or if the most recently recovered cell has been given up since. That is [Z1151](Z1151-a-moved-volume-needs-three-zones-below-level-8.md).
+
+**What remains.** Two routes to the same loss are open. Both were found by reading, and no fix has been tried.
+
+- A volume that left a recovered cell before its new cell reached level 8 raised no number there. Once that cell is at level 8, it states one that an old export reaches. No test shows this yet.
+- A mesh directory that has not merged another cell's recovery uses that generation again. `known_issue_an_unmerged_directory_uses_no_generation_again` shows the reuse.
+
+A third route, through a given-up cell, was [Z1152](Z1152-a-given-up-cells-generation-was-used-again.md).

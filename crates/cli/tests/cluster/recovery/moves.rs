@@ -101,6 +101,20 @@ fn the_generation_of_a_damaged_charter_is_not_used_again() {
 }
 
 #[test]
+#[should_panic = "the generation is used again"]
+fn known_issue_an_unmerged_directory_uses_no_generation_again() {
+    let mesh = two_cells();
+    let dir = mesh.cell().dir;
+    mesh.copy_to("before");
+    let put_back = || {
+        std::fs::remove_dir_all(&dir).unwrap();
+        std::fs::rename(mesh.scratch("before/cells/main"), &dir).unwrap();
+    };
+    let generation = generation_after_another_cells_recovery(&mesh, put_back);
+    assert_eq!(generation, 2, "the generation is used again");
+}
+
+#[test]
 fn a_move_that_was_signed_for_a_replaced_identity_is_not_sent() {
     let mesh = with_a_volume_elsewhere();
     mesh.operator(&format!("{MOVE} --sequence 1 --out move.json")).ok();

@@ -258,6 +258,23 @@ fn a_volume_that_comes_with_no_owner_is_suspect_until_the_export_is_as_new_as_it
 }
 
 #[test]
+#[should_panic = "the volume stays suspect"]
+fn known_issue_a_new_export_does_for_a_moved_volume_below_level_8() {
+    let mut scene = Scene::new();
+    let cells = vec![scene.cells[0].reference];
+    let briefing = HostBriefing { cells, highest_generation: 1, ..HostBriefing::default() };
+    scene.reader.take_briefing(&briefing);
+    scene.cells[0].revoked = Some(BTreeSet::new());
+    scene.cells[0].highest_generation = None;
+    // The cell's own recovery has cleared the owner.
+    scene.put(0, VolumeState::Live(live(7, 2)));
+    assert_eq!(scene.read(), Some(ReadHead::Live(live(7, 2))));
+    scene.watch_for(3);
+    let is_suspect = scene.reader.next_arrival().is_some_and(|it| it.1);
+    assert!(!is_suspect, "the volume stays suspect");
+}
+
+#[test]
 fn one_session_reads_many_volumes() {
     let mut scene = Scene::new();
     for number in 0..100 {
