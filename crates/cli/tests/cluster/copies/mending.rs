@@ -138,7 +138,8 @@ fn move_to(mesh: &Local, disk: &SmallDisk) {
 #[test]
 fn a_store_with_a_full_disk_counts_as_dead_until_it_has_room() {
     let mesh = with_hosts(3);
-    let Some(disk) = SmallDisk::mount(&mesh.scratch("small"), 4) else { return };
+    // A store counts only with room for a whole log, of 8 MiB.
+    let Some(disk) = SmallDisk::mount(&mesh.scratch("small"), 12) else { return };
     move_to(&mesh, &disk);
     write(&mesh, 0);
     await_equal_copies(&mesh);
