@@ -14,6 +14,7 @@ Every tester was a model that had written none of what it tested, and showed eac
 | Eighth | 3 | The core, the clients and the tools, after all of those | 18: Z910 to Z915, Z920 to Z924, Z930 to Z936 | 2 |
 | Ninth | 6 | The fixes of those and of the older known issues | 24: Z1020 to Z1024, Z1030 to Z1032, Z1040 to Z1042, Z1050 to Z1052, Z1070 to Z1073, Z1080 to Z1085 | 15 |
 | Tenth | 3 | The fixes of those | 8: Z1130, Z1131, Z1140 to Z1142, Z1150 to Z1152 | 4 |
+| Eleventh | 1 | The last fixes of SQL, homes, containers, listings and generations | 3: Z1190 to Z1192 | 1 |
 
 The rest of the later finds were old bugs by another route. The third and fourth sets had 5 to 15 minutes each, on a crowded machine, so their lower counts prove little.
 Three fixes were undone, since they brought worse than they mended: the first ones of Z380 and Z427, and that of Z914.
