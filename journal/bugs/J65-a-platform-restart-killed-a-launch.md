@@ -27,3 +27,5 @@ Going by the byte that an enclave sends once it has its credentials. A program b
 
 **Test of the two sends.** `so_does_one_that_it_left_at_the_handover`. It replaces an expected failure whose enclave was killed with its handover waiting, which no stop of the platform brings about.
 A program that was built with 0.7 or earlier still exits 1 at that moment.
+
+**What the tester of its fix in 0.8 tried.** The platform was killed during each of 120 launches under systemd. Each exited 0 with its write saved, or 3 with nothing saved.

@@ -30,3 +30,5 @@ so a move by an earlier release's tool is usually only named, and not undone as 
 `with_no_tags_a_merge_takes_a_later_move_and_undoes_none_of_an_earlier_release`.
 
 **Cost.** In an untagged mesh, each command that moves volumes rewrites that file, at about 200 bytes for each volume that has moved.
+
+**What the tester of its fix in 0.8 tried.** In a mesh that 0.4 founded, merges took the later of the new tool's moves. They left one out if 0.4's tool had moved the volume before, and undid a move that 0.4's tool had repeated (Z1142).

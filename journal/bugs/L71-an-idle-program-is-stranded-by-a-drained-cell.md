@@ -36,3 +36,5 @@ Asking the other cells lets a compromised one capture it, as the model's `Progra
 
 **What the tester of that work tried, before any later mending.** Idle programs followed a retirement through relays of 0.5, two drains in a row, a drain during their agent's outage, and one into a paused cell. An idle clone stayed fenced.
 But a drain into a cell that the host cannot reach now strands them even if it is undone (X295).
+
+**What the tester of its fix in 0.8 tried.** Owners and a standby outlasted 42 s of a stopped or paused cell beside a recovered one, also with a restarted agent and with one of 0.7.

@@ -23,36 +23,20 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 
 | Bug | What happens |
 |---|---|
-| [Z439](Z439-sorts-fail-each-other.md) | Large sorts fail each other, and leave their data in the volume. |
-| [Z440](Z440-temporary-data-is-refused-for-too-long.md) | A refused temporary table never rolls back, and a sort that fits is refused. |
-| [Z441](Z441-late-reads-break-three-rules.md) | Late reads hold up asyncio, are failed by a close, and outlast a timeout. |
-| [Z442](Z442-run-outlasts-its-timeout-on-a-frozen-disk.md) | `run` outlasts its timeout on a frozen disk. |
-| [Z448](Z448-no-standby-takes-over-after-a-move.md) | No standby takes over after some moves. |
-| [Z457](Z457-upgrading-a-host-stops-mounted-programs.md) | Upgrading a host by the manual stops its mounted programs. |
-| [Z458](Z458-the-units-run-one-program.md) | The shipped units run only one program on a host. |
-| [Z459](Z459-replacing-a-host-moves-a-service-off-its-balancer.md) | Replacing a host moves a service off its load balancer. |
-| [Z460](Z460-planned-work-looks-like-trouble.md) | A planned stop shuts PostgreSQL, and ordinary work raises alerts for attacks. |
-| [Z461](Z461-tests-fail-without-unlisted-tools.md) | Twenty tests fail without tools that no page lists. |
-| [Z464](Z464-programs-misjudge-a-recovery.md) | After a recovery, some programs never exit, and others exit needlessly. |
-| [Z465](Z465-a-vanished-clients-locks-are-held.md) | A vanished client's locks are held for ever. |
-| [Z466](Z466-a-proxy-stays-with-a-replaced-launch.md) | A proxy keeps clients on a replaced launch. |
-| [Z467](Z467-a-crash-stops-the-guides-postgresql.md) | A crash at its start stops the guide's PostgreSQL for good. |
-| [Z468](Z468-a-mount-has-no-bound-on-connections-or-listings.md) | A mount has no bound on its connections or open listings. |
-| [Z469](Z469-a-pack-loses-paths-and-libraries.md) | A pack loses paths through `..`, and calls a packed library missing. |
-| [Z571](Z571-no-first-write-beside-a-revoked-host-and-an-old-store.md) | No first write beside a revoked host and a store of 0.7. |
-| [Z612](Z612-an-unheard-founder-holds-up-the-activation.md) | An unheard founder holds up the activation. |
 | [Z623](Z623-small-deletions-use-up-the-last-way-out.md) | Small deletions use up the room of a volume that is too full. |
 | [Z660](Z660-an-owner-outlives-a-disk-that-fails-reads-too.md) | An owner with one copy keeps running while its disk fails reads too. |
-| [Z813](Z813-empty-records-cost-an-idle-volume-its-data.md) | Empty records cost an idle volume its data in a recovery from old logs. |
-| [Z823](Z823-a-nearly-outgrown-space-fences-and-cannot-write.md) | A launch with a nearly outgrown space fences the owner, and cannot write. |
-| [Z852](Z852-a-first-write-cuts-off-an-owners-proof.md) | A first write cuts off an owner's proof before it has made its own. |
-| [Z855](Z855-unknown-stand-ins-depose-an-idle-owner.md) | Two stand-ins that an idle owner has not heard of let a standby depose it. |
-| [Z880](Z880-a-long-transaction-keeps-its-owner-from-dialling-a-restarted-store.md) | A long transaction keeps its owner from dialling a restarted store. |
-| [Z881](Z881-spares-that-outstay-their-homes-restart-depose-an-idle-owner.md) | Spares that outstay their homes' restarts let a standby depose an idle owner. |
-| [Z882](Z882-an-empty-record-starts-merges-and-stops-reads.md) | An empty record starts a reader's merges, which stop its reads. |
 | [Z893](Z893-a-mount-at-an-unused-path-ends-a-program.md) | A mount at a path that a container never used ends its program. |
-| [Z894](Z894-renaming-a-mount-points-parent-goes-unseen.md) | Renaming a folder above a mount point goes unseen. |
-| [Z895](Z895-renaming-the-source-of-a-mount-ends-a-program.md) | Renaming the source of a mount above a volume's disk ends a container's program. |
+| [Z914](Z914-a-host-gone-in-each-zone-stopped-a-recovered-volume.md) | With a host gone in each zone, a recovered volume could never boot. |
+| [Z1071](Z1071-a-move-back-made-an-old-export-pass-for-new.md) | A move back made an old export pass for a new one. |
+| [Z1084](Z1084-four-sorts-pass-the-limit-on-memory.md) | Four sorts at once pass 512 MiB. |
+| [Z1100](Z1100-long-segments-delay-writes-under-a-hidden-quota.md) | Under a hidden quota, a load on slow syncs waits for merges early. |
+| [Z1131](Z1131-an-outage-of-the-cell-deposes-an-owner-that-pulses.md) | A short outage of the cell lets a standby depose an owner that pulses. |
+| [Z1142](Z1142-a-merge-misorders-moves-of-an-earlier-release.md) | A merge misorders the moves of a volume that an earlier release has moved. |
+| [Z1151](Z1151-a-moved-volume-needs-three-zones-below-level-8.md) | Below level 8, a moved volume needs three zones after a recovery. |
+| [Z1160](Z1160-a-second-transaction-in-an-outage-loses-the-volume.md) | A second long transaction in one outage of the cell loses the volume. |
+| [Z1190](Z1190-an-outage-beside-a-long-spill-outlasts-the-timeout.md) | Beside a long spill, a SQL statement outlasts its timeout in an outage. |
+| [Z1191](Z1191-a-merge-does-not-bring-a-given-up-cells-generation.md) | A merge does not bring a given-up cell's generation. |
+| [Z1192](Z1192-a-recovery-ends-an-owner-before-it-looks-for-damage.md) | A recovery ends an owner with one copy before it looks for damage. |
 
 ## The work on 0.8
 
@@ -67,12 +51,22 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [X332](X332-a-hooks-own-call-to-the-volume.md) | A hook of SQLAlchemy's plain `commit` that calls the volume itself fails with no doubt. | fixed. Release 0.7 had dropped the first fix with [the dialect's emulation](../foreign-keys-in-sqlalchemy.md#what-replaced-it), which was a mistake. |
 | [X455](X455-a-name-of-0.5-passes-for-new.md) | A name that 0.5 created passes for new in another directory, until it boots. | fixed |
 | [X462](X462-status-blamed-restarts-beside-parked-voters.md) | `status` said that a majority had restarted, beside parked voters. | fixed, unless a firewall hides the keepers |
+| [X521](X521-a-hooks-daemon-holds-up-a-rollout.md) | A failed hook's `ssh-agent` holds up the next rollout. | fixed |
+| [X522](X522-no-output-frees-the-lock.md) | Under `rollout 2> /dev/null`, Ctrl-C frees the lock beside `su -c`. | fixed |
 | [Y60](Y60-give-up-called-a-parked-cell-lost.md) | `cell give-up --lost` accepted a cell whose voters were all parked. | fixed, unless a firewall hides the keepers |
+| [Y91](Y91-voters-on-uneven-links-kept-turning-requests-away.md) | Voters on uneven links kept turning requests away. | fixed |
+| [Y92](Y92-two-second-launches-held-the-longest-logs.md) | Two second launches held the longest logs, and nobody could lead. | fixed |
 | [Z32](Z32-a-function-on-one-connection-decides-an-index.md) | A function that one connection replaces decides an index for all. | fixed |
+| [Z34](Z34-a-shared-connection-is-closed-under-its-user.md) | A pool's one shared connection is closed under its user. | fixed |
+| [Z35](Z35-a-session-with-binds-refuses-too-many-settings.md) | A session with `binds` refuses settings that it could keep. | fixed |
+| [Z36](Z36-sqlalchemys-floor-keeps-an-index-set-aside.md) | SQLAlchemy's `floor` keeps a sound index set aside. | fixed |
 | [Z43](Z43-a-dropped-write-ends-a-healing.md) | A write that was dropped unseen ended a healing that waited for room. | fixed |
 | [Z67](Z67-a-copy-of-a-log-of-0.6-resumes.md) | A copy of a log of 0.6 resumes. | fixed in 0.8, at a cost |
 | [Z70](Z70-a-killed-creation-left-its-manifest-and-its-note.md) | A killed `--new` left its manifest, and its name passed for new. | fixed |
+| [Z74](Z74-a-recovery-takes-a-new-zone-beyond-ascii.md) | A recovery takes a new zone beyond ASCII. | fixed |
+| [Z191](Z191-a-slow-voter-gets-no-permit-to-stop.md) | A slow voter gets no permit to stop. | fixed |
 | [Z272](Z272-a-revoked-owner-keeps-its-standbys-out.md) | An idle owner on a revoked host keeps its standbys out. | fixed. [Z412](Z412-a-revoked-host-read-volumes-and-its-receipts-counted.md) fixed the revoked owner. |
+| [Z273](Z273-a-large-sql-load-is-slow-on-slow-syncs.md) | A large SQL load with random keys is slow on a disk with slow syncs. | fixed |
 | [Z351](Z351-a-vacuum-made-a-volume-look-empty.md) | A `VACUUM` made a large volume look empty. | fixed |
 | [Z353](Z353-standbys-beside-lost-or-full-stores.md) | Standbys misjudge an owner beside lost or full stores. | fixed |
 | [Z380](Z380-a-host-could-wind-redis-back-with-a-torn-write.md) | A host could wind Redis back with a torn write. | fixed. A Redis without the guide's script is safe up to writes of 16 MiB, and a stated limit beyond |
@@ -114,12 +108,17 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z436](Z436-a-hung-owner-and-shortened-values-kept-their-room.md) | A hung owner kept its segments' room, and shortened values kept theirs. | fixed |
 | [Z437](Z437-a-renewal-waited-for-room-for-ever.md) | An owner on a tight disk hung after a recovery. | fixed |
 | [Z438](Z438-a-moment-without-descriptors-ended-a-volume.md) | A moment without descriptors ended a volume with one copy. | fixed |
+| [Z439](Z439-sorts-fail-each-other.md) | Large sorts fail each other, and leave their data in the volume. | fixed |
+| [Z440](Z440-temporary-data-is-refused-for-too-long.md) | A refused temporary table never rolls back, and a sort that fits is refused. | fixed |
+| [Z441](Z441-late-reads-break-three-rules.md) | Late reads hold up asyncio, are failed by a close, and outlast a timeout. | fixed |
 | [Z442](Z442-a-read-failed-after-its-segment-was-replaced.md) | A read failed after its segment had been replaced. | fixed |
+| [Z442](Z442-run-outlasts-its-timeout-on-a-frozen-disk.md) | `run` outlasts its timeout on a frozen disk. | fixed |
 | [Z443](Z443-a-burst-of-large-writes-stops-a-hosts-volumes.md) | A burst of large writes stops a host's volumes for good. | fixed |
 | [Z444](Z444-a-standby-deposes-a-well-owner.md) | A standby deposes a well owner. | fixed |
 | [Z445](Z445-standbys-depose-owners-after-a-recovery.md) | After a recovery, standbys depose owners that should carry on. | fixed |
 | [Z446](Z446-a-launch-never-learns-new-addresses.md) | A launch never learned its stores' new addresses. | fixed |
 | [Z447](Z447-stores-and-proxies-need-dns.md) | A large mesh's stores, and proxies, stopped connecting without DNS. | fixed |
+| [Z448](Z448-no-standby-takes-over-after-a-move.md) | No standby takes over after some moves. | fixed. The once-recovered cell needs the old cell to be at level 8. |
 | [Z449](Z449-a-launch-with-an-earlier-space-cannot-write.md) | A launch with an earlier space took the volume, and could not write. | fixed |
 | [Z450](Z450-stores-with-thousands-of-volumes-stall.md) | Stores with thousands of volumes hung, and left some uncopied. | fixed |
 | [Z451](Z451-mending-is-slow-or-never-ends.md) | A store never mended over a slow link, and a distant one mended slowly. | fixed |
@@ -128,8 +127,19 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z454](Z454-pins-take-a-volume-past-its-space.md) | Pins took a volume past its space in every store. | fixed |
 | [Z455](Z455-stores-keep-room-that-the-register-has-freed.md) | Stores kept room that the register had freed. | fixed |
 | [Z456](Z456-stores-report-a-failed-disk-and-a-running-program.md) | Stores reported a failed disk or a running program that was none. | fixed |
+| [Z457](Z457-upgrading-a-host-stops-mounted-programs.md) | Upgrading a host by the manual stops its mounted programs. | fixed |
+| [Z458](Z458-the-units-run-one-program.md) | The shipped units run only one program on a host. | fixed |
+| [Z459](Z459-replacing-a-host-moves-a-service-off-its-balancer.md) | Replacing a host moves a service off its load balancer. | fixed |
+| [Z460](Z460-planned-work-looks-like-trouble.md) | A planned stop shuts PostgreSQL, and ordinary work raises alerts for attacks. | fixed |
+| [Z461](Z461-tests-fail-without-unlisted-tools.md) | Twenty tests fail without tools that no page lists. | fixed |
 | [Z462](Z462-a-lost-cell-or-an-unlaunched-volume-blocked-the-counts.md) | A lost cell or an unlaunched volume blocked the counts. | fixed |
 | [Z463](Z463-a-merge-dropped-the-hosts.md) | A merge dropped the hosts in silence. | fixed |
+| [Z464](Z464-programs-misjudge-a-recovery.md) | After a recovery, some programs never exit, and others exit needlessly. | fixed |
+| [Z465](Z465-a-vanished-clients-locks-are-held.md) | A vanished client's locks are held for ever. | fixed |
+| [Z466](Z466-a-proxy-stays-with-a-replaced-launch.md) | A proxy keeps clients on a replaced launch. | fixed |
+| [Z467](Z467-a-crash-stops-the-guides-postgresql.md) | A crash at its start stops the guide's PostgreSQL for good. | fixed |
+| [Z468](Z468-a-mount-has-no-bound-on-connections-or-listings.md) | A mount has no bound on its connections or open listings. | fixed |
+| [Z469](Z469-a-pack-loses-paths-and-libraries.md) | A pack loses paths through `..`, and calls a packed library missing. | fixed |
 | [Z500](Z500-a-lost-drain-hid-lost-writes.md) | If a recovery lost a drain, the old manifest booted on the old state. | fixed, if a store of the two zones that answer knows of the drain |
 | [Z520](Z520-a-stopped-proxy-closed-in-an-orderly-way.md) | A proxy that was stopped closed its clients in an orderly way. | fixed |
 | [Z521](Z521-removing-a-damaged-file-locked-a-mount-for-good.md) | Removing a damaged file locked a mounted volume for good. | fixed |
@@ -151,6 +161,7 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z564](Z564-a-request-could-not-be-repeated-across-the-upgrade.md) | A request could not be repeated across a lone cell's upgrade. | fixed |
 | [Z565](Z565-a-hook-of-the-rollback-hid-a-commit-in-doubt.md) | A hook of SQLAlchemy's rollback hid a commit that was in doubt. | fixed |
 | [Z570](Z570-the-count-reported-files-that-were-not-lost.md) | The count reported lost files, though none were lost. | fixed |
+| [Z571](Z571-no-first-write-beside-a-revoked-host-and-an-old-store.md) | No first write beside a revoked host and a store of 0.7. | fixed |
 | [Z572](Z572-a-failed-seed-filled-a-disk-for-good.md) | A failed seed filled a store's disk for good. | fixed |
 | [Z573](Z573-a-second-signing-brought-a-drained-group-back.md) | A second signing with the new key brought a drained group back. | fixed |
 | [Z574](Z574-a-stopped-mark-vouched-for-a-backup.md) | The mark of a stop vouched for a restored backup. | fixed |
@@ -179,6 +190,7 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z605](Z605-a-right-guess-left-a-timer-behind.md) | A right last guess left a timer that ended a later lockout. | fixed |
 | [Z610](Z610-a-keeper-on-a-wildcard-address-went-unheard.md) | A keeper on a wildcard address went unheard. | fixed |
 | [Z611](Z611-a-plan-passed-over-a-recovered-cells-revocation.md) | A plan passed over a recovered cell's revocation. | fixed |
+| [Z612](Z612-an-unheard-founder-holds-up-the-activation.md) | An unheard founder holds up the activation. | fixed |
 | [Z613](Z613-the-next-recovery-deletes-the-evidence.md) | The next recovery deletes the evidence. | fixed |
 | [Z614](Z614-a-hook-for-errors-hid-a-commit-in-doubt.md) | SQLAlchemy's hook for errors hid a commit that was in doubt. | fixed |
 | [Z620](Z620-the-rule-for-room-and-the-reserve-disagreed.md) | A checkpoint could not use the reserve that the rule had counted. | fixed, with Z624 |
@@ -208,22 +220,83 @@ The numbers with a P are [the promises](../checks/promises.md), and [`checks`](.
 | [Z810](Z810-no-takeover-once-spares-of-0.7-stand-in.md) | No takeover once spares of release 0.7 stand in. | fixed, and never released |
 | [Z811](Z811-a-long-transaction-stops-the-beats.md) | A long transaction stops the beats. | fixed, and never released |
 | [Z812](Z812-an-empty-record-stops-reads.md) | An empty record stops an idle owner's reads. | fixed, and never released |
+| [Z813](Z813-empty-records-cost-an-idle-volume-its-data.md) | Empty records cost an idle volume its data in a recovery from old logs. | fixed, and never released |
 | [Z820](Z820-an-idle-full-volume-took-a-shared-quota.md) | An idle full volume took a shared quota, and ended its neighbours. | fixed |
 | [Z821](Z821-hosts-kept-a-given-up-cells-charter.md) | Stores kept a retired volume if their hosts had known its cell. | fixed |
 | [Z822](Z822-a-proxy-dialled-a-names-old-address.md) | A proxy dialled the old address of a name that had moved. | fixed |
+| [Z823](Z823-a-nearly-outgrown-space-fences-and-cannot-write.md) | A launch with a nearly outgrown space fences the owner, and cannot write. | fixed |
 | [Z830](Z830-a-restored-directory-past-the-512th-got-receipts.md) | Past the 512th volume, a store gave receipts from a directory that was put back. | fixed |
 | [Z831](Z831-a-restarted-store-was-ready-with-no-copy.md) | A restarted store passed `/readyz`, though it had no copy. | fixed |
 | [Z840](Z840-the-benchmark-called-copies-in-two-zones-mended.md) | The benchmark called three copies in two zones mended. | fixed |
 | [Z850](Z850-a-running-store-sealed-a-restored-backup.md) | A running store sealed a backup that had been copied over it. | fixed |
 | [Z851](Z851-a-first-write-removed-the-inherited-proof.md) | A first write removed the inherited proof before it had made its own. | fixed |
+| [Z852](Z852-a-first-write-cuts-off-an-owners-proof.md) | A first write cuts off an owner's proof before it has made its own. | fixed |
+| [Z855](Z855-unknown-stand-ins-depose-an-idle-owner.md) | Two stand-ins that an idle owner has not heard of let a standby depose it. | fixed, and never released |
 | [Z870](Z870-a-spare-vouched-for-a-segment-that-it-was-deleting.md) | A spare vouched for a segment that it was deleting. | fixed |
+| [Z880](Z880-a-long-transaction-keeps-its-owner-from-dialling-a-restarted-store.md) | A long transaction keeps its owner from dialling a restarted store. | fixed, and never released |
+| [Z881](Z881-spares-that-outstay-their-homes-restart-depose-an-idle-owner.md) | Spares that outstay their homes' restarts let a standby depose an idle owner. | fixed, and never released |
+| [Z882](Z882-an-empty-record-starts-merges-and-stops-reads.md) | An empty record starts a reader's merges, which stop its reads. | fixed, and never released |
 | [Z883](Z883-no-takeover-from-spares-of-0.7-without-a-home.md) | No takeover from spares of release 0.7 if the standby reaches no home. | fixed |
 | [Z885](Z885-only-one-of-a-directorys-paths-was-watched.md) | A container acked under a new disk, if the machine had its directory at two paths. | fixed |
 | [Z886](Z886-unmounting-an-unused-path-ended-a-program.md) | Unmounting a path that a container never used ended its program. | fixed |
 | [Z887](Z887-a-second-volume-launched-under-a-new-disk.md) | A container's first launch of a second volume passed under a new disk. | fixed |
 | [Z890](Z890-a-mount-id-that-was-used-again-hid-a-new-disk.md) | A mount id that was used again hid a new disk. | fixed |
 | [Z891](Z891-a-restarted-platform-refused-honest-containers.md) | A restarted platform with its own mounts refused honest containers. | fixed |
-| [Z892](Z892-a-second-path-hides-a-move-of-the-bound-one.md) | A second path hides a move of the bound one. | fixed for a new disk, and a stated limit for a move |
+| [Z892](Z892-a-second-path-hides-a-move-of-the-bound-one.md) | A second path hides a move of the bound one. | fixed, and a stated limit for a program that may not look at the path |
+| [Z894](Z894-renaming-a-mount-points-parent-goes-unseen.md) | Renaming a folder above a mount point goes unseen. | fixed |
+| [Z895](Z895-renaming-the-source-of-a-mount-ends-a-program.md) | Renaming the source of a mount above a volume's disk ends a container's program. | fixed |
+| [Z910](Z910-an-idle-spare-passed-for-a-host-with-the-new-export.md) | An idle spare passed for a host with the new export. | fixed |
+| [Z911](Z911-a-seed-dropped-the-proof-of-a-lost-ack.md) | A seed dropped the proof of a lost ack. | fixed |
+| [Z912](Z912-a-lost-seeding-let-the-one-copy-manifest-boot.md) | A recovery that lost a volume's first launch with copies let its old manifest boot. | fixed. The host's check needs the new export, and the runbook's last step covers a host that lacks it. |
+| [Z913](Z913-a-restored-move-brought-a-fenced-owner-back.md) | A restored move brought a fenced owner back. | fixed at level 8 |
+| [Z915](Z915-a-standby-missed-a-recovery-between-two-moves.md) | A standby that missed a recovery between two moves took over on the old state. | fixed |
+| [Z920](Z920-a-busy-log-proved-none-of-its-acks.md) | A busy bare program that appended to a log proved none of its acks. | fixed |
+| [Z921](Z921-an-unsynced-trim-lost-a-volume.md) | A trim that was never synced lost a volume on ext4 with no journal. | fixed |
+| [Z922](Z922-a-removed-file-came-back-and-stopped-every-boot.md) | A removed file came back after a power cut, and stopped every boot. | fixed |
+| [Z923](Z923-a-transaction-of-tiny-keys-passed-the-limit-on-memory.md) | A transaction of tiny keys took sixteen times its size in memory. | fixed |
+| [Z924](Z924-a-checkpoints-removal-passed-for-a-quota.md) | On a disk that was half empty, a deletion was `too_large`. | fixed |
+| [Z930](Z930-a-seed-replaced-a-stores-newer-log.md) | `volume seed` replaced a store's newer log with a backup's. | fixed |
+| [Z931](Z931-safe-to-stop-counted-a-store-that-no-successor-could-use.md) | `safe-to-stop` counted a store that no successor could use. | fixed |
+| [Z932](Z932-rotating-a-backup-by-hard-links-stopped-writes.md) | Rotating a backup by hard links stopped a large volume's writes. | fixed |
+| [Z933](Z933-a-seed-with-the-manuals-space-took-no-write.md) | A volume that was seeded with the manual's space took no write. | fixed |
+| [Z934](Z934-a-hung-disk-filled-its-stores-memory.md) | A hung disk filled its store's memory. | fixed |
+| [Z935](Z935-safe-to-stop-counted-a-store-with-no-room-for-a-checkpoint.md) | `safe-to-stop` counted a store with no room for a checkpoint. | fixed |
+| [Z936](Z936-upgrading-a-platform-stops-its-hosts-store.md) | After the runbooks for platforms or relays, a host's store cannot restart. | fixed |
+| [Z950](Z950-a-quota-ended-a-program-that-rebuilt-an-index.md) | A quota ended a program that rebuilt another SQLite's index. | fixed |
+| [Z951](Z951-sorts-on-several-threads-passed-the-limit-on-memory.md) | `VACUUM` beside a sort passed 512 MiB. | fixed |
+| [Z952](Z952-long-segments-cost-room-under-a-hidden-quota.md) | Under a hidden quota, a load on slow syncs is refused early. | fixed |
+| [Z990](Z990-a-store-vouched-past-a-log-that-it-could-not-read.md) | A store vouched for a recovered head past a log that it could not read. | fixed |
+| [Z991](Z991-a-spare-was-called-while-every-disk-was-slow.md) | A spare was called while every disk was slow. | fixed |
+| [Z1000](Z1000-a-disk-that-failed-only-reads-got-no-spare.md) | A disk that failed only reads got no spare. | fixed |
+| [Z1001](Z1001-replacing-a-disk-went-on-after-a-failed-copy.md) | The steps to replace a disk went on after a failed copy. | fixed |
+| [Z1020](Z1020-a-flapping-link-deposes-an-idle-owner.md) | A link that comes back for a moment lets a standby depose an idle owner. | fixed, and never released |
+| [Z1021](Z1021-a-pulse-makes-reads-wait-for-the-cells-disks.md) | A pulse makes reads wait for the cell's disks. | fixed, and never released |
+| [Z1022](Z1022-a-close-waits-for-a-pulse.md) | A close waits for a pulse or an idle owner's reading. | fixed, and never released |
+| [Z1023](Z1023-a-hung-tunnel-deposes-an-idle-owner.md) | A hung tunnel lets a standby depose an idle owner. | fixed, and never released |
+| [Z1024](Z1024-a-transaction-that-begins-in-an-outage-loses-the-volume.md) | A long transaction that begins in an outage of the cell loses the volume. | fixed, and never released |
+| [Z1030](Z1030-a-second-launch-forgot-a-containers-path.md) | A second launch in a container forgot the path that it had been given. | fixed |
+| [Z1031](Z1031-a-seed-refused-a-volumes-own-backup.md) | `volume seed` refused a volume's own backup. | fixed |
+| [Z1032](Z1032-a-seed-with-segments-took-no-write.md) | A seed with segments and the manual's space took no write. | fixed |
+| [Z1040](Z1040-another-user-could-not-open-a-hooks-output.md) | Another user's command could not open a hook's output. | fixed |
+| [Z1041](Z1041-the-recorded-check-overwrote-a-healed-log.md) | The recorded check overwrote a healed log, and blamed the product. | fixed |
+| [Z1042](Z1042-a-btrfs-clone-passed-for-the-home.md) | A clone of a Btrfs resumed with no adoption, and a recovery from the originals lost writes. | fixed |
+| [Z1050](Z1050-an-outage-of-half-a-minute-resets-a-well-client.md) | An outage of half a minute resets a well client. | fixed |
+| [Z1051](Z1051-a-listing-never-ends.md) | A listing never ends if the program makes later names as it lists. | fixed |
+| [Z1052](Z1052-a-seekdir-deadlocks-the-mount.md) | A `seekdir` deadlocks the whole mount. | fixed |
+| [Z1070](Z1070-revoked-stores-were-excused-with-their-proof.md) | Revoked stores were excused from vouching, though they had the proof. | fixed |
+| [Z1072](Z1072-small-volumes-got-a-full-store-counted.md) | Small volumes got a store counted that had no room for their logs. | fixed |
+| [Z1073](Z1073-an-overhang-pinned-room-on-xfs.md) | On XFS, a segment's overhang pinned its speculative room. | fixed |
+| [Z1080](Z1080-a-setting-reaches-the-pools-next-thread.md) | In SQLAlchemy, a setting reached the pool's next thread. | fixed |
+| [Z1081](Z1081-a-sort-that-fits-in-memory-takes-the-last-room.md) | A sort that fitted in memory took a volume's last room. | fixed |
+| [Z1082](Z1082-a-refused-temporary-table-leaves-the-volume-full.md) | A refused temporary table kept the volume full. | fixed |
+| [Z1083](Z1083-a-large-closure-takes-two-timeouts.md) | A closure that wrote much took two timeouts. | fixed |
+| [Z1085](Z1085-a-large-update-times-out-on-slow-syncs.md) | On slow syncs, a large `UPDATE` timed out beside a spill. | fixed |
+| [Z1110](Z1110-a-path-through-sys-packs-and-cannot-start.md) | A program that is named through `/sys/..` packs and cannot start. | fixed |
+| [Z1130](Z1130-a-busy-owner-cut-off-from-its-cell-keeps-its-standby-out.md) | A busy owner that is cut off from its cell keeps its standby out. | fixed, and never released |
+| [Z1140](Z1140-a-changed-btrfs-kept-a-panicked-node-parked.md) | After `btrfs device add` under a running node, a panic no longer resumed. | fixed |
+| [Z1141](Z1141-a-confined-enclave-believed-its-own-mounts.md) | A confined enclave in a container believed its own mounts over the machine's. | fixed |
+| [Z1150](Z1150-a-seekdir-to-the-start-shifts-later-marks.md) | A `seekdir` to the start shifts the handle's other marks. | fixed |
+| [Z1152](Z1152-a-given-up-cells-generation-was-used-again.md) | A given-up cell's generation was used again. | fixed |
 
 ## The work on 0.7
 

@@ -20,3 +20,5 @@ directory. Run `volume promote` once there is room.
 **Tests.** `a_standby_takes_over_from_a_launch_that_began_on_a_full_disk`, `a_waiting_standby_takes_over_from_an_owner_that_never_had_room` and `known_issue_an_owner_that_never_had_room_promotes_a_standby`, in `crates/cli/tests/cluster/standbys.rs`.
 
 **Cost.** One thread, while the file is missing, and one more system call at each of a standby's looks.
+
+**What the tester of its fix in 0.8 tried.** Two standbys waited beside an owner on a full disk, and neither took over while it ran or was paused. One did when it was killed, and the other followed that one's close after room had returned.

@@ -23,3 +23,5 @@ in `crates/program/sdk/tests/bare/boots.rs`.
 
 **What is left.** A loader that opens more than that reads the rest in place. And while a crashed launch's marker is there, no check drops the cached pages. In both cases a moved time still sends the boot round again.
 `known_issue_a_boot_ends_though_a_large_file_is_linked_during_every_load` shows the first.
+
+**What the tester of its fix in 0.8 tried.** About 80 launches of a Python log under a loop of links, with unsynced copies, takeovers and power cuts, on ext4, Btrfs and ext4 with no journal; 29 booted from copies in memory, and none lost a write. With no journal, a marker was left after a power cut that followed a finished boot, and the next boot under links ended `unavailable`, which is the open part by a wider trigger.

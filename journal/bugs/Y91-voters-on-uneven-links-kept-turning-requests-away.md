@@ -18,3 +18,5 @@ Found by: `uneven_links_hardly_turn_a_request_away_and_cause_no_election`, after
 
 **Undone once.** The fix was part of V42's change, and went with it. It is now back alone.
 The long search for harmful delays, which had failed with that change, passes with this part of it.
+
+**What the tester of its fix in 0.8 tried.** The change was read, and was part of the recorded runs with flapping links. Uneven delays were not tried on real nodes.

@@ -21,3 +21,5 @@ They cut the link. `a_cell_opens_though_two_second_launches_hold_its_longest_log
 Without the rule, 32 of 1,500 seeds of that story had no leader, and with it each of those opened.
 
 **Cost.** Two new messages at level 8. The cell has a leader about 4 s after the deadlock began, and only if the nodes involved run release 0.8.
+
+**What the tester of its fix in 0.8 tried.** A tester read the rule for two leaders, lost entries, revoked machines, restarts and changes of voters, and found no hole. Seven recorded runs (5 and 7 voters, two of them mixed with release 0.7) left only one voter in reach of a majority, with flapping links, pauses, restarts and changes of voters, and showed no fault of the product; such a cell answered again after about 5 s, unless the voter in the middle ran 0.7 or the new voters had no linked majority.

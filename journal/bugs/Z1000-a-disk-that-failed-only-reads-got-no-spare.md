@@ -12,3 +12,5 @@ Found by: a tester of the stores and their tools, on real processes
 **Test.** `a_probe_reads_its_block_back`, and `a_spare_stands_in_for_a_home_whose_disk_is_dead` for what follows a failed probe.
 
 **Cost.** One read of 4 KiB for each probe.
+
+**What its tester tried.** A home whose disk failed only reads stopped counting at once, a spare stood in within 3 s of the count, and the home counted again once it was well.

@@ -13,3 +13,5 @@ though the owner reaches two homes and the cell. Nothing is lost.
 **Test.** `nor_do_links_that_come_back_for_too_short_a_time_to_carry_a_beat`, in the simulator.
 
 **Cost.** A ping a second to each store of a group with spares.
+
+**What its tester tried.** Its script passed, and owners on trial kept their volumes through moves between cells, paused nodes and stalls of the cell's disks. An outage of the cell of 4 s can let a standby depose such an owner (Z1131).

@@ -12,3 +12,5 @@ Found by: a tester of [pulses](../pulses.md)
 **Test.** `no_read_waits_for_a_pulse`, in the simulator.
 
 **Cost.** A pulse that is lost is repeated only after 750 ms, with one reading of the head.
+
+**What its tester tried.** Its script passed, and 90,000 reads beside pulses were all answered while the cell's disks stalled for up to 25 s. Random writes, reads and relaunches beside pulses, on stores of 0.7, gave no stale read and used no counter twice.

@@ -13,3 +13,5 @@ whole timeout. Release 0.7 closes at once.
 **Test.** `nor_does_a_close` and `nor_does_a_close_wait_for_an_idle_owners_reading`, in the simulator.
 
 **Cost.** None.
+
+**What its tester tried.** Its script passed, and 48 closes beside pulses, while nodes and stores were paused and agents restarted, each took under half a second.

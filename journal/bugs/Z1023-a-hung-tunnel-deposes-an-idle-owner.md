@@ -13,3 +13,5 @@ though the owner reaches two homes and the cell. Nothing is lost.
 **Test.** `nor_do_stores_behind_a_tunnel_that_hangs`, in the simulator.
 
 **Cost.** That of [Z1020](Z1020-a-flapping-link-deposes-an-idle-owner.md).
+
+**What its tester tried.** Its script passed both ways, and stores of 0.7 kept their links under the pings, also after a pause of 265 s. An idle owner that pulses was replaced in 4 to 7 s when it froze or lost its cell, agent or stores, but not while its links carried only its beats, as in 0.7.

@@ -14,3 +14,5 @@ Found by: a tester of [pulses](../pulses.md)
 **Test.** `an_owner_beats_in_a_transaction_that_began_while_the_mesh_was_silent`, in the simulator.
 
 **Cost.** An owner that is cut off from the mesh is not replaced until its long transaction has ended.
+
+**What its tester tried.** A transaction of 15 s that began in an outage of 22 s kept its volume, and so did transactions of 0.45 s in a row. But an owner that runs transactions of 0.8 s in a row, and is cut off from its cell, now keeps its standby out (Z1130).

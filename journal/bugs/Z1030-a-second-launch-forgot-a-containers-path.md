@@ -12,3 +12,5 @@ Found by: a tester of [the rule for containers](../directories-in-containers.md)
 **Test.** `a_second_launch_watches_the_paths_that_the_first_had`
 
 **Cost.** None. An enclave no longer reads the machine's table at its start.
+
+**What its tester tried.** A second launch stopped acking after an unmount, a cover and the unmount of a parent, with `kv` and with a mounted program. A limited key's program missed the last of those where mounts are private (Z1141), and a program of 0.7 launches under the new platform but watches nothing.

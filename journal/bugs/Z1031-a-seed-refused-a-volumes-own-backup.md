@@ -8,3 +8,5 @@ Found by: a tester of the fix of [Z933](Z933-a-seed-with-the-manuals-space-took-
 **Cause and fix.** The seed's guess was applied to all files. Those that were written with copies now only have to fit.
 
 **Test.** Only the tester's script shows it.
+
+**What its tester tried.** The first script passes, and the restored volume takes a write.

@@ -13,3 +13,5 @@ Found by: a tester of the cells and their disks.
 **Test.** `another_users_command_can_open_a_hooks_output`, in `crates/cli/tests/cluster/placement/rolling.rs`, failed without the fix.
 
 **Cost.** None.
+
+**What its tester tried.** The first script passes, and the rollout finishes. No other route was tried.

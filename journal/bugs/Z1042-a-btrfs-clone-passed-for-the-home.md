@@ -24,3 +24,5 @@ So a file that a recovery would take is now rewritten in plain use, at the upgra
 On real processes, three clones that had their originals' mount numbers were refused, and the recovery lost nothing. The model of homes takes a directory's identity as given, so it is unchanged.
 
 **Cost.** The node has one line of unsafe code. Release 0.7 does not know the new line, so a Btrfs node that goes back to it joins as a new member, or needs that release's adoption. A clone can still pass at the one resume that reads a file of 0.7.
+
+**What its tester tried.** Nodes that 0.7 had parked on Btrfs resumed, their clones were refused, and the recovery lost nothing. A device that was added or replaced under running nodes was followed at a SIGTERM, but after an abort the cell stayed parked (Z1140).

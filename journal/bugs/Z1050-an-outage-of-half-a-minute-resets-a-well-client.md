@@ -14,3 +14,5 @@ The keepalive had the first of these mistakes too: its probes spanned only 40 s.
 **Tests.** `only_a_retry_after_a_whole_minute_of_silence_gives_a_peer_up`, `a_peer_whose_probes_arrive_is_kept_though_its_acks_do_not` and `the_probes_of_an_idle_connection_span_a_whole_minute`.
 
 **Cost.** A vanished client's locks are free after 80 s, where it was 60 s. With a reply under way it takes about 110 s, since the kernel's first retry after the minute comes at 102 s.
+
+**What its tester tried.** A Redis client behind a proxy got its reply after outages of 29 s and 58 s that followed 14 s of idleness, and after one of 58 s that followed none. A peer that vanishes for good was not timed.

@@ -23,3 +23,5 @@ past 2,048 names is held in parts. The same walk fills a Bloom filter of 128 KiB
 **Cost.** The first read of a directory walks all its names, as in 0.7, and a whole listing of over 512 names walks them twice. Such a listing takes 128 KiB more.
 By the filter's formula it lets through 3% of new names in a directory of 100,000, and 19% in one of 300,000. In one of millions, a listing behaves as on ext4.
 With `lock` beside them, the tester's program listed 2,000 of 2,000 names, and 362,410 for 300,000. The file server's peak in Z468's script stayed at 85 MiB.
+
+**What its tester tried.** Directories of 1, 510 to 513, 1,024, 1,025, 5,000 and 300,000 staying names were listed and sought in while names were removed, replaced and added, with 25,000 new ones in one page, and no name that stayed was missed or repeated. Only a `seekdir` to the very start shifts the handle's other marks (Z1150).

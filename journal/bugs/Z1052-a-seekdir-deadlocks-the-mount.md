@@ -12,3 +12,5 @@ Found by: a tester of the mount's fixes
 **Test.** `a_listing_goes_back_to_its_first_page_beside_a_writer`.
 
 **Cost.** None.
+
+**What its tester tried.** Repeated seeks, also back to the first page, beside two threads that made, renamed, removed and synced files, never hung.

@@ -17,3 +17,5 @@ Found by: a tester of the core, in the fix of [Z914](Z914-a-host-gone-in-each-zo
 **Test.** `revoked_homes_are_not_excused_from_vouching_for_a_recovered_head`, on real processes.
 
 **Cost.** Z914 is open again, as in release 0.7.
+
+**What its tester tried.** The first script was run with the revocations given during the outage and after the recovery, and the old state booted in neither.

@@ -29,3 +29,5 @@ It waits for that store if the cell is below level 8, or if the most recently re
 - A mesh directory that has not merged another cell's recovery uses that generation again. `known_issue_an_unmerged_directory_uses_no_generation_again` shows the reuse.
 
 A third route, through a given-up cell, was [Z1152](Z1152-a-given-up-cells-generation-was-used-again.md).
+
+**What its tester tried.** The first script is refused with the emptied cell stopped and with it newly added, and a moved volume boots after a lossless recovery with a zone away, also after a move back and as a program of 0.7; hosts of 0.7 boot it with all three zones. A given-up cell's generation is used again, which brings the bug back (Z1152), and beside nodes of 0.7 any volume that has moved needs all three zones (Z1151).

@@ -12,3 +12,5 @@ Found by: a tester of the fix of Z935. Release 0.7 has it too.
 **Test.** `a_tiny_volume_needs_room_for_a_whole_log`
 
 **Cost.** A store with 1,000 running volumes counts only with 8 GiB free. That is well within their signed spaces.
+
+**What its tester tried.** With eight small volumes, `safe-to-stop` refused at 24 MiB of free room. At 76 MiB it passed, and 200 rounds were acked.

@@ -12,3 +12,5 @@ Found by: a tester of the fix of Z932, which brought it
 **Test.** Only the tester's script shows it.
 
 **What remains.** After `cp -a` over a segment, that same guess of XFS can look like an overhang. If a `chown -R` comes in the same minute, only the hashing in the background notices the restore.
+
+**What its tester tried.** The first script passes: 81 MiB of segments take 82 MiB on XFS.

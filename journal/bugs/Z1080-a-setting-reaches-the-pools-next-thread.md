@@ -12,3 +12,5 @@ Found by: a tester of SQL
 **Test.** `test_a_user_who_comes_as_the_pool_takes_a_connection_back_gets_no_setting`.
 
 **Cost.** None.
+
+**What its tester tried.** Its script passed. Settings reached no later user in four kinds of pool, with nested users and with a connection that was only collected.

@@ -12,3 +12,5 @@ Found by: a tester of SQL
 **Test.** `a_temporary_table_that_fits_in_memory_leaves_the_last_room_alone`.
 
 **Cost.** With under 192 MiB of room, temporary files use all of their 96 MiB of memory.
+
+**What its tester tried.** Its script passed. No other route was tried.

@@ -12,3 +12,5 @@ Found by: a tester of SQL
 **Test.** `a_refused_temporary_table_leaves_the_volume_at_once`.
 
 **Cost.** The failing statement also waits for that rollback.
+
+**What its tester tried.** Its script passed. Temporary tables that failed in an outage of the mesh, alone and in a closure, left nothing in the volume, and an older temporary table kept its rows.

@@ -12,3 +12,5 @@ Found by: a tester of SQL
 **Test.** `a_closure_takes_one_timeout_too`.
 
 **Cost.** None.
+
+**What its tester tried.** Its script passed. Closures that went on after an outage had failed their statement failed whole after one timeout, and the next closure was saved.

@@ -13,3 +13,5 @@ Longer segments were the other option, but they cost room on just such a disk. A
 **Test.** `a_load_waits_for_a_spill_that_outlasts_the_timeout`.
 
 **Cost.** If the mesh fails during such a spill, the statement ends up to a timeout after the spill does.
+
+**What its tester tried.** Its script passed. An update outlasted a short outage and was saved whole, and one in a lasting outage left no row changed. But that one ended only 15 to 23 s into the outage, with timeouts of 4 and 10 s (Z1190).

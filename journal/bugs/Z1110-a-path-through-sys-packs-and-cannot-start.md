@@ -12,3 +12,5 @@ Found by: a tester of the fix of Z469
 **Test.** `a_program_that_is_named_through_a_folder_of_the_kernel_is_found_in_its_pack`.
 
 **Cost.** None.
+
+**What its tester tried.** Programs named through `..` from `/sys`, `/sys/kernel`, `/sys/class/net`, `/dev`, `/dev/pts`, `/dev/shm`, `/proc`, `/proc/sys` and `/tmp` all start. A path through the link `/proc/self` or `/dev/fd` still packs and fails at launch with `io`, as in 0.7.

@@ -17,3 +17,5 @@ A needless takeover is the lesser harm. With bodies of 0.8, 1.5 and 2 s, the sta
 The volume gets about one tick for each body, so ten bodies pass before it calls the mesh silent.
 
 **Weighed and not built.** A hold that doubles at each lapse would keep the standby out for several more bodies, and still not prevent Z1160.
+
+**What its tester tried.** Its script passed with the program built again, and the standby took over after 7 s. A cut of 4 s first deposed nobody, and the takeover in the next cut took 7 s too.

@@ -12,3 +12,5 @@ Found by: a tester of the fix of Z1042, which brought it
 **Test.** Only the tester's script shows it.
 
 **Cost.** One reading of that small file at each check.
+
+**What its tester tried.** Its script passed, also with a device removed. A node that is short of descriptors was not tried, since the machine refused to change a running node's limit.

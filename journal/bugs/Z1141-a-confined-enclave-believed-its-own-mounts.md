@@ -10,3 +10,5 @@ Found by: a tester of the fix of [Z1030](Z1030-a-second-launch-forgot-a-containe
 **Fix.** A process may look only if its root is the very mount that the machine's table begins with. Otherwise any new mount counts.
 
 **Test.** `what_can_be_seen_at_a_lost_path_decides_whether_it_is_a_rival`
+
+**What its tester tried.** Its script passed, also with the path itself unmounted or covered, and with an unlimited key.

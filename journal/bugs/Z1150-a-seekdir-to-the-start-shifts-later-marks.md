@@ -14,3 +14,5 @@ Names that had stayed were then repeated or missed. Release 0.7 does this too.
 
 **Cost.** This was counted, not timed. If one page gains n names while a handle is open, a listing after `rewinddir` walks that page about n / 2,048 times, which is 50 times for 100,000 names.
 Pages that have emptied stay too, at one name and one lookup each. A new handle has neither cost.
+
+**What its tester tried.** Its script passed. So did 60 random listings that rewound or went back to their start beside changes of up to 6,000 names, which missed 257 names before the fix.

@@ -16,3 +16,5 @@ Only charters whose signatures hold count, so a damaged file cannot use the gene
 **Cost.** A plan reads a few more files.
 
 **Not built.** Exporting a given-up cell's generation. That would spare moved volumes the wait for a third zone, but it makes stores trust more, and safety does not need it.
+
+**What its tester tried.** Its script passed, and so did one with a damaged charter in place of the given-up cell. The loss remains on a second workstation that merges only after the cell was given up (Z1191).

@@ -17,3 +17,5 @@ The runbooks that upgrade the nodes and replace the signing key stop there, unti
 **Cost.** If the cell has a second fault that its view does not show, or a leader of release 0.7, each try uses up an order's number.
 
 **By design.** The other voters still get no permit, since writes would then wait for the slow disk. So `rollout` and the runbooks' loops still need the disk replaced, or a spare.
+
+**What the tester of its fix in 0.8 tried.** Under writes, a voter with syncs of 60 ms got its permit in 0.2 s, and restarted with no failed write. Another voter got none, and nor did the slow one while another was paused or had just been killed.

@@ -14,3 +14,5 @@ Forgetting all but each log's last two windows of records was weighed too, and n
 for the whole volume could forget the head's own record, behind the unacked records of several launches, so the store would have to read logs again on demand.
 
 **Expected to fail.** `known_issue_a_store_takes_no_records_far_beyond_the_last_ack`.
+
+**What the tester of its fix in 0.8 tried.** It is still open, with no change to try.

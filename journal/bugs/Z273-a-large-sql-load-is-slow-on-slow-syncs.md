@@ -14,3 +14,5 @@ which is 2 to 3.5 MiB here, and each takes three syncs in turn: of its first pie
 **Test.** `where_syncs_are_slow_and_room_is_ample_a_table_takes_few_of_them`, which counts syncs. No test covers the growth of a transaction's writes, which goes by the clock.
 
 **Cost.** On such a disk a volume keeps a larger reserve while it has room to spare. That load takes 540 to 640 MiB of memory, which is within the allowance for its commit of 57 MiB.
+
+**What the tester of its fix in 0.8 tried.** With syncs of 0.25 s, an update of 117 MB took 7 s on a disk of 4 GiB and 10 s on one of 1,200 MiB. On 620 MiB it timed out, as on release 0.7 (Z1085).

@@ -11,3 +11,5 @@ that has none running. It takes at least 18 stalled volumes to fill a pool, and 
 **Tests.** `a_stalled_volume_holds_up_no_other_volumes_reads_writes_or_boots`, `two_stalled_volumes_hold_up_no_other_volumes_reads` and `nor_do_sixteen`.
 
 **Cost.** 32 more idle threads in a store. Beside two stalled volumes, each other volume has one job at a time in that pool.
+
+**What the tester of its fix in 0.8 tried.** The change was read, and nothing was found. It was not tried on a stalled disk.

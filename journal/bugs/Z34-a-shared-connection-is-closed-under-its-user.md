@@ -15,3 +15,5 @@ after a changed setting gets an error, and not that setting.
 **Test.** `test_a_static_pool_replaces_its_connection_only_once_all_have_left_it`.
 
 **Cost.** Those who share the connection at one time share its settings, as on `sqlite3`.
+
+**What the tester of its fix in 0.8 tried.** `StaticPool` and `SingletonThreadPool` keep a shared connection, and replace it once all have left. But with the default pool and threads, the fix lets a setting reach the next user (Z1080).

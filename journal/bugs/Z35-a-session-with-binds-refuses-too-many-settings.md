@@ -13,3 +13,5 @@ Found by: a tester of release 0.7.
 **Test.** `test_a_session_takes_a_setting_only_on_a_connection_that_it_binds`.
 
 **Cost.** The dialect reads one private field of SQLAlchemy's.
+
+**What the tester of its fix in 0.8 tried.** Sessions with `bind`, `get_bind` and `begin_nested` took a setting only on a connection that they were given, and refused it on one from an engine.

@@ -13,3 +13,5 @@ Found by: a tester of release 0.7.
 **Test.** `test_a_table_with_an_index_on_floor_takes_a_row_whatever_it_holds`.
 
 **Cost.** `floor` of a null or a word is null, as in SQLite, where SQLAlchemy on `sqlite3` raises.
+
+**What the tester of its fix in 0.8 tried.** `floor` equalled SQLite's own for 13 of 16 odd values. It differs for the texts `1_000`, `inf` and `9007199254740993`, which Python's `float` reads differently.

@@ -16,3 +16,5 @@ Found by: reading the code, and then played by the checker of the promises
 **What remains.** A program that is killed first, or exits with no `close`: see [the limit](../../docs/understand/limits.md#damage-is-not-healed-in-time).
 
 **What the tester of its fix in 0.8 tried.** `kv` (small, and with segments), `sql` and `limiter` over HTTPS all healed after real EIO during a healing, and a mount did on a full disk. But a mount exits without healing after a failed sync (Z582), a failed sync hides damage in an older file (Z584), and the samples hold back their answer (Z585).
+
+**What the tester of its fix in 0.8 tried.** In ten runs a large volume with one copy lost its logs in an outage, found that, healed through a recovery and kept every acked write. An owner that has not yet found the damage is ended by that recovery, and loses the volume (Z1192).

@@ -15,3 +15,5 @@ another reason is owed, and the next statement repeats it.
 **Tests.** `large_sorts_wait_for_each_other_on_a_slow_disk`, `a_commit_waits_out_a_full_backlog`, `an_interrupt_ends_that_wait` and `temporary_data_is_removed_though_the_backlog_is_full`.
 
 **Cost.** A SQL write beside a full backlog blocks its thread, where it used to fail at once.
+
+**What its tester tried.** A writer with savepoints, a temporary table and `VACUUM` ran beside two sorts for about ten minutes in all, with one copy and three, under interrupts, paused nodes and stores, kills and takeovers, and every result matched plain SQLite. Statements and scripts now take one timeout, but a closure still takes two (Z1083).

@@ -18,3 +18,5 @@ moves to a newer snapshot, unless its database has had a commit since.
 **Tests.** `a_refused_temporary_table_leaves_the_others_readable`, `a_rollback_removes_a_temporary_table_from_the_volume` and `a_sort_gets_the_room_of_dead_data_that_its_own_snapshot_has`.
 
 **Cost.** A sort on a tight disk waits for merges.
+
+**What its tester tried.** A refused update of a large temporary table rolled back and left the others readable, and a launch removed what a kill had left on a full disk. But a sort that fits in memory now takes a volume's last room (Z1081), and a refused temporary table keeps the volume full until its connection touches `temp` again (Z1082).

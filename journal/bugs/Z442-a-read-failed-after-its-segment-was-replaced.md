@@ -14,3 +14,5 @@ Found by: a tester of segments
 **Cost.** A read of a damaged block is made twice.
 
 **What its tester tried.** The first script passes. No other route was tried.
+
+**What its tester tried.** Not tried.

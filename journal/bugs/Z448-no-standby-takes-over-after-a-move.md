@@ -33,3 +33,5 @@ owner. These were weighed, and not built:
 
 **Tests.** `a_move_to_a_cell_that_was_once_recovered_makes_no_boot_need_two_whole_zones` in the simulator,
 `from_level_8_a_volume_does_not_predate_the_recoveries_that_its_new_cell_had_before_the_move` and `a_move_hides_no_recovery_of_the_cell_that_it_leaves`.
+
+**What its tester tried.** With a home and another zone's spare down, a volume that had moved to a once-recovered cell booted, beside stores of either release. About 45,000 calls through 60 moves and 28 lossless recoveries gave no wrong answer or reused counter; cells of 0.7 were not tried.

@@ -19,3 +19,5 @@ works with the units of 0.7 too. On a host with a store, only "Upgrade the store
 A program gets a newer file server or interpreter only when it is signed again, as before.
 
 **What remains.** Release 0.7 kept no image, so its packs need one step of the upgrade. A store whose binary is replaced by hand still cannot restart, and no metric says so.
+
+**What its tester tried.** A mounted program of 0.7 was upgraded by the manual under systemd, and restarted with the old units and the new ones. A Python pack ran from its kept interpreter after the host's had changed, and was refused without it.

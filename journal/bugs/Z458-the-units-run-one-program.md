@@ -17,3 +17,5 @@ The rehearsal has no pipe.
 **Cost.** The new units need a step of the upgrade. `deploy` waits two seconds on each home.
 
 **What remains.** A release that fails only once it owns the volume passes `deploy` while it is a standby.
+
+**What its tester tried.** With two programs on three homes, the power was cut on each home in turn and then on all six hosts, and both served again by themselves. The upgrade from the units of 0.7 restarted no program, and kept an overridden `ExecStart`.

@@ -13,3 +13,5 @@ before it deploys to the others. That restart is in good order, so a drain no lo
 **Test.** `scripts/check-guide` drains a host behind an HAProxy that knows only the old homes.
 
 **Cost.** During a drain, the service has no standby for a few seconds.
+
+**What its tester tried.** The tester only read the change and its test, and ran no drain.

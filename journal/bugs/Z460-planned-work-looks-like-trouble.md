@@ -20,3 +20,5 @@ an upgrade, a drain and a recovery.
 
 **What failed.** The report guessed at the last arm of the stores' handshake. A recovery whose holders signed at once showed no complaint, and one with a pause of 12 s showed 18 on each host.
 `KillSignal=SIGINT` in the units would have broken programs that handle only SIGTERM.
+
+**What its tester tried.** The guide's PostgreSQL stopped within 0.3 s beside a running query, four times. One of 16 early stops and kills, sent within 0.15 s of the launch, took the whole 10 s and lost nothing; the alerts were not tried.

@@ -24,3 +24,5 @@ Believing a record with an owner in the recovered cell itself: a resend below le
 `an_idle_owner_carries_on_when_the_cell_that_it_has_left_is_recovered` on real processes, and the last three in `crates/program/sdk/tests/volume/moves.rs`.
 
 **Cost.** During an outage that outlasts the timeout, a host with a retired key can make its programs exit. It could kill them anyway.
+
+**What its tester tried.** In those runs no busy or idle owner exited, and all 74 replaced owners were told `fenced`.

@@ -14,3 +14,5 @@ reads `TCP_INFO` every 5 s. It ends a connection that has heard nothing for a mi
 **Tests.** `a_gate_keeps_watch_on_a_silent_client`, `a_machine_that_vanishes_with_a_reply_under_way_is_given_up` and `a_peer_that_has_only_stopped_reading_is_kept`. In the tester's script the row was free after 60 s.
 
 **Cost.** A network that is down for over a minute now ends the connections across it. The gate has one `unsafe` call.
+
+**What its tester tried.** Clients that idled, blocked or stopped reading for 200 s, with small receive buffers too, were all kept, through proxies of 0.7 and of 0.8. An outage of only 29 s can reset a well client (Z1050).

@@ -16,3 +16,5 @@ A look that hangs holds up neither the next one nor any other address. A reader 
 In the tester's script the reset came after 0.8 s.
 
 **Cost.** One handshake a second for each proxy. A client that is still reading the last replies of a launch is reset within a second of the next launch, where before that took a new connection.
+
+**What its tester tried.** Proxies of both releases carried about 77,000 increments through 40 kills, freezes and takeovers of gates of both releases. No value was repeated or out of order, every lost connection was a reset, and the new proxy found each launch within a second.

@@ -13,3 +13,5 @@ data was whole.
 **Test.** `the_script_for_postgresql_removes_the_lock_file_of_a_crashed_launch`.
 
 **Cost.** None, but an existing pack must be made again with the new script.
+
+**What its tester tried.** PostgreSQL was killed or stopped 16 times within 0.15 s of its launch, and afterwards started with all its rows.

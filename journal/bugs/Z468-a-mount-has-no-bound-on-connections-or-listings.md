@@ -20,3 +20,5 @@ The file server's peak in the tester's script fell from 846 to 85 MiB. Since [Z1
 **Tests.** `a_gate_turns_away_the_connections_that_would_take_the_volumes_descriptors`, `callers_that_say_nothing_give_way_to_a_client`, and those in `crates/program/files/src/listing/tests.rs`.
 
 **Cost.** Under a limit of 2,048 files a gate takes 576 clients. A proxy of 0.7 gives the wrong reason for a 503. Names no longer come nearly sorted, and a listing of several pages can show names that were added meanwhile.
+
+**What its tester tried.** A fuzzer listed directories of 0 to 5,000 names under removals, renames and `seekdir`, and no untouched name was missed or repeated, nor with three real hash collisions, `cp -r`, `rm -r` or `find -delete`; under a limit of 1,024 files a gate served 288 of 600 clients, reset the rest and gave the places back. The tester found that a `seekdir` can deadlock the mount (Z1052), and that a listing never ends if files are renamed to later names meanwhile (Z1051).

@@ -14,3 +14,5 @@ could load it first. A refusal names the file that needs the library, and the se
 **Tests.** `a_program_that_is_named_through_a_parent_folder_is_found_in_its_pack` and `a_library_that_is_among_the_packed_files_is_not_called_missing`.
 
 **Cost.** If a script starts a binary that lacks such a library, and sets no path to it, that now shows only at the launch.
+
+**What its tester tried.** Paths with `..` through folders, links, `/proc` and `/dev` ran, and so did Debian's Java. Only a path through `/sys/..` still packs and then cannot start.

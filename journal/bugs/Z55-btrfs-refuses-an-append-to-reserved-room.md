@@ -17,3 +17,5 @@ instance goes on once there is room.
 
 **What is left.** Btrfs keeps a file of under 2 KiB among its own records, and needs new room to move it out. Reserving a block before the first write did not prevent that.
 `known_issue_so_they_do_in_a_log_of_under_2_kib` shows it. A snapshot also makes Btrfs copy the last block again.
+
+**What the tester of its fix in 0.8 tried.** On a full Btrfs, 60 appends went on into reserved room and survived a power cut. After a `take_back` the reserve was gone, and the third append got `ENOSPC` though no other file had grown (one run).

@@ -19,3 +19,5 @@ loses none of that, so the next gets further.
 **What was left.** Asking 0.7 to cover the empty digest, which it does for any files, and reading only each file's last byte, which proves no hash.
 
 **What its tester tried.** Its script passed with the first half of the fix. Nothing further was tried.
+
+**What its tester tried.** Its script passed, and the change was read. No seeded volume was tried.

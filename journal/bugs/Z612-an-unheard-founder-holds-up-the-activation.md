@@ -20,3 +20,5 @@ The message needs level 8 of both nodes, and the advice now names only that case
 **Cost.** One new message, which is sent only before the activation, and beside a poor link.
 
 **What the tester of the advice tried.** The first script passes. The manual's remedy works as written: `status` notes the link, `apply` succeeds once that founder is stopped, and the data is there after it restarts.
+
+**What its tester tried.** The first script now activates the successor, and a reading of the new message found no way to vouch for a founder that has not written. Five founders and mixed releases were not tried.

@@ -20,3 +20,7 @@ To refuse every made-up number would close that, but then no restart on overlayf
 The unique id of a mount is no way out, since each start of the unit has a namespace of its own, and so another id.
 
 **Tests.** `a_home_on_btrfs_outlasts_a_new_mount_of_the_same_device` was the expected failure. `known_issue_a_home_on_overlayfs_outlasts_a_new_mount` is now. Both are in `crates/cli/tests/cluster/parking/new_mounts.rs`.
+
+**What the tester of its fix in 0.8 tried.** Clones of three parked nodes' Btrfs disks resumed with no adoption, and a later recovery from the originals lost an acked write, on release 0.7 too (Z1042). A recovery from the clones lost nothing, stale clones did not resume even under the same device numbers, and clones of ext4 did not resume.
+
+**What the tester of its fix in 0.8 tried.** A new mount of the same Btrfs resumed with no adoption, after an upgrade from 0.7. Overlayfs was not tried.

@@ -12,3 +12,5 @@ Found by: a second reading of the rules for new names, with a script on real pro
 **Test.** `a_recovery_takes_no_new_zone_beyond_ascii` was the expected failure.
 
 **Cost.** None.
+
+**What the tester of its fix in 0.8 tried.** A plan refused the new zone with exit code 2, with `--without` too. If the config is changed between the two applies, the recovery goes through and `status` shows the config's new name.

@@ -17,3 +17,5 @@ boot then ended with `mesh_behind`, though the program had lost no write. Releas
 
 **What failed.** The first fix wrote records only while the owner missed a store that it knew to have a copy. The bug remained while a home was away,
 and the fix caused [Z855](Z855-unknown-stand-ins-depose-an-idle-owner.md) and [Z881](Z881-spares-that-outstay-their-homes-restart-depose-an-idle-owner.md).
+
+**What its tester tried.** Recoveries from old logs lost only pulses that restarted stores had read, with stores of this release and of 0.7, with the owner alive or killed, with an unacked write and with a standby, and every volume went on. A recovery that also lost a write after the pulses ended with `mesh_behind`, as it should.

@@ -20,3 +20,5 @@ signed space, in a message that release 0.7 ignores. If two zones do, the boot a
 what an unchecked launch did at each of 19 sizes from 20 to 95 MB.
 
 **What was left.** A fixed share of the space. A volume with no segments is full at under half, and one with segments at about 85%.
+
+**What its tester tried.** Its script passed. After all stores had restarted, a standby with the earlier manifest took over and wrote at 40 to 80% of its space, and was refused at 88% and above, where a standby with the latest manifest then took over.

@@ -16,3 +16,5 @@ That log now stays on a volume that is too full for a checkpoint too, as long as
 **Cost.** With one copy, two more syncs before the first write of a launch whose predecessor died in mid-write. Other launches pay nothing.
 
 **Rejected.** Tidying after the first record needs a second order of work for full disks. Always leaving that log would cost every launch the two syncs.
+
+**What its tester tried.** The directory was copied at each visible step of a first write, after an idle proof and after an unacked write, on roomy and nearly full disks, and each copy was booted after a recovery that lost the last ack. All gave `mesh_behind`, where release 0.7 boots, but for an unacked write on a disk with no free block, which is the stated limit.

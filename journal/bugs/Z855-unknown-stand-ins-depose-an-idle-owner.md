@@ -15,3 +15,5 @@ The model counts 30,468 of 1,923,312 cases. It gives the head to stand-ins that 
 **Test.** The model's `no_well_owner_is_deposed_and_no_volume_is_stuck`. Its `each_rule_is_needed` has the old rule as `OwnerIgnoresUnknownStandIns`.
 
 **Cost.** An advance each 750 ms for each idle volume beside two stopped spares.
+
+**What its tester tried.** Idle and seldom-writing owners beside a stand-in went through random cuts, killed nodes and moves between cells. A link that came back for a moment (Z1020) and a hung tunnel (Z1023) each let a standby depose the owner; otherwise it kept its place, and was replaced about a second after it was killed.

@@ -23,3 +23,5 @@ whose thread waits for a transaction of over 4 s may be dialled again.
 
 **What was left.** Only trying the lock leaves ticks and replies, which wait on the same thread. Leaving every input to whoever releases the lock
 changes the path of every write.
+
+**What its tester tried.** Stores were killed, paused and cut off in turn during transactions of 15 to 24 s, also while these read a large volume or another thread wrote, and the owner kept its volume. A transaction that begins during an outage of the cell loses it (Z1024).

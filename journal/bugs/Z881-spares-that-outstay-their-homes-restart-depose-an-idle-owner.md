@@ -16,3 +16,5 @@ stays for a minute or more after its home's return, and fetches each new head fr
 `StandbyIgnoresPulses`.
 
 **Cost.** That of Z855.
+
+**What its tester tried.** Its script passed. The other trials are those of Z855.

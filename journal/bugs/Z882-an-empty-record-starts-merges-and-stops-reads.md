@@ -15,3 +15,5 @@ also stops the volume, as in [Z813](Z813-empty-records-cost-an-idle-volume-its-d
 **Test.** `an_idle_owner_with_merges_left_over_reads_while_two_zones_are_away`, in the simulator. It was the expected failure.
 
 **Cost.** None beyond that of pulses.
+
+**What its tester tried.** Its script passed. But an unanswered pulse makes reads wait for the cell's disks (Z1021), and a close wait for the cell (Z1022).

@@ -12,3 +12,5 @@ Found by: a tester of the fixes of Z885 to Z887. Release 0.7 has it too.
 By [one rule](../directories-in-containers.md), a copy at a path that has lost its mount now counts, if the program may look there. The tester's script passes.
 
 **Test.** `what_can_be_seen_at_a_lost_path_decides_whether_it_is_a_rival`
+
+**What its tester tried.** Thirteen layouts in a lasting container, with an enclave that may read the machine's path and one that may not. The replacements ended the program, unless it had been launched again after one of two paths lost its mount (Z1030); an empty disk over one of two readable paths is no rival, so writes go on until files appear there.

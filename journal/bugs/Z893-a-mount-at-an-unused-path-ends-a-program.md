@@ -12,3 +12,5 @@ Found by: a tester of the fixes of Z885 to Z887. The fixes of Z580 and Z885 brou
 **What is open.** The tables alone cannot tell a new mount at an unused path from [Z885](Z885-only-one-of-a-directorys-paths-was-watched.md), which is worse. So it still ends a program that may not look there.
 
 **Tests.** `nor_does_a_recursive_bind_above_it_or_a_mount_beneath_it`, `what_can_be_seen_at_a_lost_path_decides_whether_it_is_a_rival` and `known_issue_a_disk_at_an_unused_path_that_cannot_be_seen_replaces_nothing`.
+
+**What its tester tried.** A recursive bind above the directory, a bind onto itself, a second bind made again, a move and a move back, and unmounting the pool all left the program acking. A temporary bind that existed only at a later launch is watched too, and other files there end the program (noted in Z1030).

@@ -12,3 +12,5 @@ Found by: a tester of the fixes of Z885 to Z887. Release 0.7 has it too.
 **Cost.** One more reading of a table for each sync, only in such a container. That is about 15 µs of CPU for the first 20 mounts, and more if the volume's disk was mounted after many others.
 
 **Test.** `renaming_a_folder_above_a_mount_point_moves_the_directory`, on made-up tables of mounts. It was an expected failure.
+
+**What its tester tried.** Renaming the folder above the mount point and putting a copy there ended the program with `io`, whether or not it could read the path, and the copy booted.

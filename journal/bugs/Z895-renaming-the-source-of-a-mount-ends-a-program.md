@@ -10,3 +10,5 @@ Found by: two testers of the fix of Z890 and Z891, which brought it
 **Fix.** By [one rule](../directories-in-containers.md), only the mount in which the path ends matters. It costs nothing.
 
 **Test.** `renaming_the_source_of_a_mount_above_the_directory_replaces_nothing`, on made-up tables of mounts. It was an expected failure.
+
+**What its tester tried.** Read only, and nothing was found. Unmounting and remounting an earlier line of the table, on the real system, ended no program.

@@ -18,3 +18,5 @@ Found by: a tester of the core, in the fix of [Z594](Z594-hosts-that-missed-a-dr
 **Test.** `a_spare_that_has_not_read_the_head_does_not_pass_for_a_host_with_the_new_export`, with the planted bug `UnaskedStoreHasTheExport`.
 
 **Cost.** Each home sends a boot two more messages of a few bytes, and each spare one. After a recovery with some store away, a new program waits until a home in the two whole zones has both this release and the new export. A spare's word comes only with its next reading.
+
+**What its tester tried.** Its script passes, and programs of 0.7 carry on beside new stores. A volume that is moved back out of the recovered cell still boots past a lost drain, since the stores never meet the successor (Z1071).

@@ -15,3 +15,5 @@ A boot opens a disputed header of either kind. As on its own disk, a log with on
 **Test.** `a_log_with_only_a_header_proves_a_loss_even_in_one_zone` and `so_does_the_header_of_a_checkpoint`, in the simulator.
 
 **Cost.** One small read for each checkpoint when a store opens a volume.
+
+**What its tester tried.** Its script passes. No other route was tried.

@@ -23,3 +23,5 @@ Found by: a tester of the core
 **Test.** `a_manifest_with_one_copy_stays_refused_if_a_recovery_loses_the_first_launch_with_three`, on real processes.
 
 **Cost.** `config export` reads the register, and has one more file. In a mesh that has been recovered, a launch with one copy reads that file. A volume that is signed with copies and not yet seeded then needs two whole zones of stores to restart with one.
+
+**What its tester tried.** Its script passes. After a lossless recovery one copy still boots when signed for three, when seeded, when signed back, on a read-only export and on an export of 0.7, and a volume never signed for three needs no store.

@@ -13,3 +13,5 @@ The old owner woke, read the deleted key, and with one copy had four counters ac
 **Test.** `a_record_that_is_sent_again_to_a_recovered_cell_has_no_owner`. The model of renewals already had this as its flaw `BelievesARecordThatNamesIt`, but took it that every owner notices a successor. A resend is now that model's step `recover`.
 
 **Cost.** A program whose move was open during a recovery of its new cell claims once more.
+
+**What its tester tried.** The change was read and the first script passes. No other route was tried.

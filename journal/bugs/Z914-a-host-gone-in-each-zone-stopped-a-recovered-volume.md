@@ -18,3 +18,5 @@ Found by: a tester of the core
 | A host that the config lacks counts as gone | Nobody signs that, and a directory that is out of date would say it too. |
 
 **Test.** `known_issue_a_volume_with_a_host_gone_in_each_zone_boots_after_a_recovery`.
+
+**What its tester tried.** The way out works, and two homes revoked before the lost writes let no old state boot. Two that are revoked during the outage are excused though they still run with their proof, and the volume rolls back (Z1070).

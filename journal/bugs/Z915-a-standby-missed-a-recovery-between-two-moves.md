@@ -12,3 +12,5 @@ Found by: a tester of the core. It was a hole in the fix of Z421.
 **Test.** `an_owner_that_went_while_the_volume_was_in_another_cell_may_have_gone_in_a_recovery`
 
 **Cost.** A launch that sees an owner, and next sees the volume moved and fenced, needs two whole zones as after a recovery.
+
+**What its tester tried.** The change was read and the first script passes. No other route was tried.

@@ -19,3 +19,5 @@ Found by: a tester of the clients. It is the rest of Z419, and release 0.7 has i
 | ext4 with none | 3.1, 3.4, 2.8 | 7.2, 5.7, 6.2 |
 
 **Rejected.** A proof once a second, or a rename with no sync, would leave a second of acks unproved after a power cut, which is also what closes a cell.
+
+**What its tester tried.** The first script passes. A C fuzzer with 15,000 acks, takeovers, pauses, 88 power cuts and 8 recoveries, on ext4, Btrfs and ext4 with no journal, found no lost write, reused counter or false alarm.

@@ -14,3 +14,5 @@ Found by: a tester of the clients. Release 0.7 has it too.
 **Cost.** One sync for each close, for the first write after a crash, and for each `take_back` in a log.
 
 **What remains.** A power cut during that very sync, as during any append on a file system with no journal.
+
+**What its tester tried.** Both scripts pass, the second with the snapshot's Python package. A SQL fuzzer with 1,322 launches and 569 power cuts, on ext4 with and without a journal and on XFS, lost nothing.

@@ -13,3 +13,5 @@ The bare API and the stores never refused a file that their state does not need.
 **Test.** `a_removed_file_that_returns_with_anothers_bytes_stops_no_boot_and_is_left_alone`. Only the tester's script covers the sync.
 
 **Cost.** One more sync for each checkpoint, which no write waits for unless the disk is tight. Of two volumes in one directory, the one whose checkpoint is past all the other's files now boots.
+
+**What its tester tried.** The script passes, and no boot in the SQL fuzzer's 194 power cuts with no journal was refused for a file that came back.

@@ -12,3 +12,5 @@ Found by: a tester of the limits
 **Test.** `a_transaction_takes_under_eighty_bytes_for_each_tiny_key`.
 
 **Cost.** A page of SQL, which is handed over and not copied, takes one more small block.
+
+**What its tester tried.** About 7,400 random transactions with empty values, long keys, overwrites, deletions, scans and aborts matched a dictionary, across kills. The first script takes 477 MiB.

@@ -12,3 +12,5 @@ Found by: a tester of the limits
 **Test.** `room_that_is_freed_during_a_question_is_no_sign_of_a_quota`.
 
 **Cost.** Each question for the room opens the reserve once more.
+
+**What its tester tried.** The first script passes, with 91,864 deletions. No other route was tried.

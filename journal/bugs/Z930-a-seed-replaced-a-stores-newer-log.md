@@ -14,3 +14,5 @@ Found by: a tester of the operator's tools. Release 0.7 has it too.
 **Cost.** To replace a store's damaged file, the operator must first move it away. A repeated seed reads the files that the store already has, and no longer copies them.
 
 **Rejected.** Comparing the last writes of the two logs would still let a damaged backup replace a sound segment.
+
+**What its tester tried.** The script passes. Seeds repeated while the old program wrote, idled and was killed were all accepted, and the launch had the last write.

@@ -14,3 +14,5 @@ Telling the tool which stores lack the mesh, and asking only when the owner's ho
 
 **Cost.** A count beside such a store takes up to three seconds. A store reads one head a second for each cell while it is counted, where it read one in all.
 A volume that has moved is judged by the cell in its manifest until it is signed again.
+
+**What its tester tried.** Its script passes. Healthy stores of either release counted in every try, also after moves and recoveries.

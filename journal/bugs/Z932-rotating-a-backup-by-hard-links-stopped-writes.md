@@ -13,3 +13,5 @@ The next write is now acked in 0.1 s, and Z577's script still passes.
 **Test.** `links_that_come_and_go_only_touch_a_segment_and_hide_no_restore`.
 
 **Cost.** One `fallocate` and 32 KiB for each segment, and the same for the label of a volume that has segments.
+
+**What its tester tried.** Its script and Z577's pass, and running stores acked nothing on rotten segments that `cp -a` or `rsync --inplace` restored on ext4, XFS or Btrfs. On XFS the overhang pins room that was only guessed, 6 to 22% of the segments (Z1073).

@@ -12,3 +12,5 @@ Found by: a tester of the operator's tools. It is the rest of Z542, and release 
 **Test.** `a_seed_must_fit_its_space_and_can_be_repeated_after_the_old_program_has_written` now offers files of half the space.
 
 **Rejected.** The SDK's own rule needs the size of the table, which the seed cannot read without the volume's key.
+
+**What its tester tried.** The script passes, and a seed with no segments at just over the least space took writes. One with segments and the manual's eighth still takes none (Z1032), and the new rule refuses a restore that release 0.7 accepts (Z1031).

@@ -13,3 +13,5 @@ file kept the room of its emptied queue. That is now freed too, and the store st
 **Test.** `a_hung_disk_is_given_a_bounded_number_of_bytes_however_often_the_owner_dials`.
 
 **Cost.** None on a well link, whose window is 4 MiB. The bound is for each volume, so it grows with the number of busy ones.
+
+**What its tester tried.** Its script passes, at 137 MiB after two minutes.

@@ -17,3 +17,5 @@ has not failed yet, and keeps a repaired one from counting.
 **Test.** `a_store_with_no_room_for_the_next_checkpoint_is_not_counted`, and those in `fitness/headroom.rs`.
 
 **Cost.** A disk with less room than its `capacity` says can be uncounted though its volumes would not have rewritten at once. No count can foresee that a volume will grow.
+
+**What its tester tried.** Its script passes, but several small volumes still stop after `safe-to-stop`, since each log grows to 8 MiB (Z1072).

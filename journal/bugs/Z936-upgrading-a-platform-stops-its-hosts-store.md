@@ -14,3 +14,5 @@ Found by: a tester of upgrades
 **Cost.** Such a host's agent is upgraded only with its store.
 
 **What remains.** The tester's script replaces the binary by itself, and so still fails. Release 0.7 keeps no copy of the signed image, so no later release could launch it.
+
+**What its tester tried.** "Upgrade the stores" took six hosts from 0.7 under systemd, and their stores started again after a power cut. The runbooks for platforms and relays were only read.

@@ -13,3 +13,5 @@ or of under 1 MiB, went by what `df` shows.
 **Test.** `a_quota_ends_no_instance_that_would_rebuild_an_index`. Its disk used to hide its quota for good, and now hides it as a directory does. The fix was also tried on Btrfs, with volumes of 0.4 and 8 MB.
 
 **Cost.** A launch that would rebuild an index holds 2 MiB from then on, even if it writes nothing.
+
+**What its tester tried.** Under Btrfs quotas with 0.25 to 25 MiB left, no launch ended and every query was right. The index was set aside, or rebuilt where there was room.

@@ -12,3 +12,5 @@ Found by: release 0.7's own list of known issues
 **Test.** `sorts_on_several_threads_leave_no_heap_at_its_peak`.
 
 **Cost.** Those pages are faulted in again. The sorts took no longer, within the noise of a crowded machine.
+
+**What its tester tried.** `VACUUM` of 400 MB beside a sort took 337 MiB, though the sort was `unavailable` on a disk of 1,800 MiB. Four sorts of 160 MB at once took 512 to 544 MiB, against 640 on release 0.7 (Z1084).

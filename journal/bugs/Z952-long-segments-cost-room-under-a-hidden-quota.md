@@ -21,3 +21,5 @@ past 550 MB. With quick syncs the limit was 592 MB. The likely cause of that ref
 **Tests.** `a_tight_volume_gets_back_the_reserve_of_its_long_segments`, in which rising keys lose 26 of 619 values without the cutting. `slow_syncs_cost_no_room_under_a_hidden_quota` passes too, but only at its small scale.
 
 **Cost.** A tight volume writes such segments once more, and so does one that has shrunk by over half.
+
+**What its tester tried.** Volumes with segments of up to 48 MiB were given a small disk, with rising keys and with spread values of 1 MB, and were killed while they cut those up. They filled 86% of the disk, came to rest, took as much again after half was deleted, and lost no key. No quota was tried.

@@ -14,3 +14,5 @@ Found by: a tester of the core, by reading; the simulator then showed it
 **Test.** `a_store_that_may_not_open_its_log_vouches_for_no_recovered_head` and `nor_does_one_whose_disk_fails_to_read_it`, with the planted bug `UnreadLogProvesNothing`.
 
 **Cost.** After a recovery or a fence, such a store counts as away until the file can be read or is removed, or the volume is claimed.
+
+**What its tester tried.** On real processes, a store that could not read its log, its label or the volume's directory let no old state boot while another zone was away.

@@ -12,3 +12,5 @@ Found by: the simulator, once the fix of Z910 had shifted its draws
 **Test.** That test, unchanged. It passed at all 300 seeds.
 
 **Cost.** A call that rests on a store which has just caught up comes a quarter of a second later.
+
+**What its tester tried.** It was only read, and nothing was found.

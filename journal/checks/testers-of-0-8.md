@@ -57,6 +57,7 @@ A second reader found those restored tests stricter than before, but for two che
   A second reader found that right, but for one gap that stays: a listing while the fence is in flight also begins a new look.
 - Seed 2990 of the spills said that a head needed a dead segment. An owner with one copy was healing damage when a recovery made it claim again, and it then listed segments that no ack had named.
   The fix of Z43 does that on purpose, since only stores delete such segments and the owner has the last sound copy. The judge now lets that claim kill no file until the healing is acked.
+  A second reader found the product safe there, and the judge as strict, but that it also excuses a renewal between a healing's end and the next ack.
 - `a_store_with_a_full_disk_counts_as_dead_until_it_has_room` had a disk of 4 MiB count again, though that can never hold a whole log (Z1072). It has 12 MiB, and the same steps and assertions.
 - `one_liar_cannot_lock_an_account_for_ever` took a stamp's counter to be the next one, but a pause now skips one. It waits for the counter that it has seen, which the second reader found as strict.
 
